@@ -31,7 +31,9 @@ Invariant guess_with(const System& system, Templates templates, RunPlan plan, Ef
   runs.run(kFirstRounds * moves);
   candidate.find_families(plan.scale);
   // A run finds a state that breaks a fact for less than z3 does, until such states are rare.
-  for (uint64_t news = moves; news > moves / kMovesWorthNews;) news = runs.run(moves);
+  for (uint64_t news = moves; news > moves / kMovesWorthNews;) {
+    news = runs.run(moves);
+  }
   candidate.generalise();
   return weaken(system, candidate, effort);
 }

@@ -63,7 +63,7 @@ class StatementWriter {
   }
   std::string word() { return any_of({"x", "x", "y", "y", "z", "pair[0]", "pair[1]", "slot[n % 3]"}); }
   std::string single() { return any_of({"x", "y", "z"}); }
-  std::string value() { return any_of({"1", "2", "3", "v % 3", "n % 3"}); }
+  std::string value() { return any_of({"1", "2", "3", "v % 3", "n % 3", "(n & 5) % 3", "(v ^ 6) & ~12"}); }
 
   std::string completions_of(const std::string& pair) const {
     return shares_completions_ && peer_ == "b" ? "c" : pair;
@@ -89,8 +89,8 @@ class StatementWriter {
     const std::string operand = value();
     const std::string local = word();
     const std::string result = any_of({"sink", "z", "y"});
-    const std::string options =
-        any_of({"", "", "", ", signaled = n % 2 == 0", ", signaled = false", ", id = n", ", fence = true"});
+    const std::string options = any_of({"", "", "", ", signaled = n % 2 == 0", ", signaled = false",
+                                        ", id = n", ", id = n + 9", ", fence = true"});
     const std::string imm = any_of({"", "", ", imm = n"});
     return any_of(
                {fmt::format("write({}, {}, {}{}", pair, remote, operand, imm),

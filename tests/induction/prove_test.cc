@@ -149,6 +149,59 @@ service idle on a { var n: 0..9 = x; loop { await (n < 5); } })";
   EXPECT_THAT(prove_text(text).why, HasSubstr("a loop with no step"));
 }
 
+TEST(Induction, TakesALoopWithNoStepForAnAlarmOnlyWhereItIsReached) {
+  const std::string text = R"(
+param LAST = 2;
+fabric { }
+host a { mem x: 0..3; }
+process find on a { var dead: 0..3 = x; var to: mod 2; while (dead >> to & 1) { to += 1; } }
+process fail on a { x = LAST; })";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"LAST", "3"}}).why, HasSubstr("a loop with no step"));
+}
+
+TEST(Induction, KnowsTheBitsOfAConstant) {
+  const std::string text = R"(
+param N = 0;
+fabric { }
+host a { mem x: bool; }
+process bits on a {
+  var n: -70..70 = any(-70, 70);
+  assert(n != N || ((n & 22) == (N & 22) && (n & ~5) == (N & ~5) && (n | 9) == (N | 9) && (n ^ -7) == (N ^ -7)));
+  assert((n & 22) != 22 || N != 0);
+})";
+  for (const char* number : {"-70", "-1", "13", "54"}) EXPECT_EQ(prove_text(text, {{"N", number}}).why, "");
+  EXPECT_THAT(prove_text(text).why, HasSubstr("a failed assertion at test.ring:8"));
+}
+
+// The write may have failed with nobody knowing, but then no later read succeeds.
+TEST(Induction, LetsNoRequestSucceedBehindAHiddenError) {
+  const std::string text = R"(
+param VALUE = 1;
+fabric { loss = 1; }
+host a { mem seen: bool; }
+host b { mem asked: bool; mem answer: bool; }
+qp q: a <-> b { depth = 8; }
+process ask on a {
+  write(q, b.asked, VALUE, signaled = false);
+  loop { read(q, b.answer, seen); if (poll(q) != OK || seen) { break; } }
+}
+service tell on b { await (asked); answer = 1; })";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"VALUE", "0"}}).why, HasSubstr("a hang in the loop"));
+}
+
+TEST(Induction, ProvesAnUnorderedStreamOnlyIfItKeepsItsOrder) {
+  const std::string text = R"(
+param FIRST = 1;
+fabric { }
+host a { }
+stream messages: 2 unordered;
+process two on a { deliver(messages, FIRST); deliver(messages, 2); })";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"FIRST", "2"}}).why, HasSubstr("a wrong message"));
+}
+
 TEST(Induction, SaysWhatItDoesNotModel) {
   const Attempt attempt =
       prove_text("fabric { cpu = arm; } host a { mem x: bool; } process p on a { x = 1; }");

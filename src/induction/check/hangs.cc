@@ -31,18 +31,29 @@ std::vector<Cycle> cycles_among(const Cycle& passages) {
   return cycles;
 }
 
+// The state is quiet and not done, and each thread but these may wait.
+Formula others_wait(Solver& solver, const System& system, const Facts& facts,
+                    const std::set<uint32_t>& busy) {
+  Formula wait = system.quiet && !system.done;
+  for (uint32_t id = 0; id < system.threads.size(); ++id) {
+    const SystemThread& thread = system.threads[id];
+    for (size_t place = 0; !busy.contains(id) && place < thread.waits.size(); ++place) {
+      const Formula is_there = solver.simplified(equal(thread.place, place));
+      for (size_t arm = 0; !is_there.is(false) && arm < thread.waits[place].arms.size(); ++arm) {
+        Formula is_idle = false;
+        for (const Guard& guard : thread.waits[place].arms[arm])
+          is_idle = is_idle || enabled(system, facts, guard);
+        wait = wait && implies(is_there, is_idle);
+      }
+    }
+  }
+  return wait;
+}
+
 class HangCheck {
  public:
   HangCheck(Solver& solver, const System& system, const Invariant& invariant)
       : solver_(solver), system_(system), invariant_(invariant) {}
-
-  void rule_out_deadlocks() {
-    for (const auto& [control, facts] : invariant_.facts) {
-      const Solver::Assumption state(solver_, state_at(control));
-      if (!solver_.proves(!others_wait(facts, {})))
-        throw Unproved(Obstacle::kAlarm, "induction could not rule out a deadlock");
-    }
-  }
 
   void rule_out_cycles(const Cycle& passages) {
     std::vector<Cycle> open = cycles_among(passages);
@@ -69,24 +80,6 @@ class HangCheck {
   Formula passes(const Passage& passage) const {
     return enabled(system_, invariant_.facts.at(passage.from), passage.move->guard) &&
            effect_of(*passage.move)(has_control(invariant_.splits, passage.to));
-  }
-
-  // The state is quiet and not done, and each thread but these may wait.
-  Formula others_wait(const Facts& facts, const std::set<uint32_t>& busy) const {
-    Formula wait = system_.quiet && !system_.done;
-    for (uint32_t id = 0; id < system_.threads.size(); ++id) {
-      const SystemThread& thread = system_.threads[id];
-      for (size_t place = 0; !busy.contains(id) && place < thread.waits.size(); ++place) {
-        const Formula is_there = solver_.simplified(equal(thread.place, place));
-        for (size_t arm = 0; !is_there.is(false) && arm < thread.waits[place].arms.size(); ++arm) {
-          Formula is_idle = false;
-          for (const Guard& guard : thread.waits[place].arms[arm])
-            is_idle = is_idle || enabled(system_, facts, guard);
-          wait = wait && implies(is_there, is_idle);
-        }
-      }
-    }
-    return wait;
   }
 
   std::optional<Cycle> without_ranked_moves(const Cycle& cycle) {
@@ -129,7 +122,8 @@ class HangCheck {
     last_query_ = solver_.queries() + kMostQueriesOfACycle;
     return std::ranges::all_of(controls, [&](const Control& control) {
       const Solver::Assumption state(solver_, state_at(control));
-      const Solver::Assumption waits(solver_, others_wait(invariant_.facts.at(control), busy));
+      const Solver::Assumption waits(solver_,
+                                     others_wait(solver_, system_, invariant_.facts.at(control), busy));
       return is_left_within(kLongestWayOff, cycle, control, {});
     });
   }
@@ -146,7 +140,9 @@ class HangCheck {
       }
       Substitution next = now;
       for (const auto& [variable, value] : passage->move->updates) next.bind(variable, with_inputs(value));
-      const Solver::Assumption taken(solver_, with_inputs(passes(*passage)) && next(state_at(passage->to)));
+      Formula is_taken = with_inputs(passes(*passage)) && next(state_at(passage->to));
+      for (const Term frozen : system_.frozen) is_taken = is_taken && equal(next(frozen), frozen);
+      const Solver::Assumption taken(solver_, is_taken);
       return is_left_within(moves - 1, cycle, passage->to, next);
     });
   }
@@ -159,10 +155,14 @@ class HangCheck {
 
 }  // namespace
 
-void rule_out_hangs(Solver& solver, const System& system, const Invariant& invariant,
-                    const std::vector<Passage>& passages) {
+void rule_out_deadlock(Solver& solver, const System& system, const Facts& facts) {
+  if (!solver.proves(!others_wait(solver, system, facts, {})))
+    throw Unproved(Obstacle::kAlarm, "induction could not rule out a deadlock");
+}
+
+void rule_out_cycles(Solver& solver, const System& system, const Invariant& invariant,
+                     const std::vector<Passage>& passages) {
   HangCheck check(solver, system, invariant);
-  check.rule_out_deadlocks();
   Cycle lasting;
   for (const Passage& passage : passages) {
     if (!passage.move->retries && !passage.move->delivers) lasting.push_back(&passage);

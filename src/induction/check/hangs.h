@@ -7,11 +7,9 @@
 //
 // - It comes to a quiet state in which every Wait holds. The invariant must rule that out.
 // - It has no end, and so stays on a cycle of controls. A variable with finitely many values, which the
-// cycle's
-//   moves change only one way, takes each move that changes it off the cycle.
+//   cycle's moves change only one way, takes each move that changes it off the cycle.
 // - On a cycle that is left, the threads that have no move there wait at each of their turns. The moves must
-// then
-//   lead off the cycle soon, as a producer's do that polls a word which has stopped changing.
+//   then lead off the cycle soon, as a producer's do that polls a word which has stopped changing.
 #pragma once
 
 #include "induction/check/obligations.h"
@@ -25,8 +23,11 @@ struct Passage {
   Control to;
 };
 
-// The passages must be all that there are. Throws Unproved.
-void rule_out_hangs(Solver& solver, const System& system, const Invariant& invariant,
-                    const std::vector<Passage>& passages);
+// The first case, in the state that the solver assumes. Throws Unproved.
+void rule_out_deadlock(Solver& solver, const System& system, const Facts& facts);
+
+// The others. The passages must be all that there are. Throws Unproved.
+void rule_out_cycles(Solver& solver, const System& system, const Invariant& invariant,
+                     const std::vector<Passage>& passages);
 
 }  // namespace ringcheck::induction

@@ -79,12 +79,15 @@ void for_each_control(Solver& solver, const std::vector<Term>& splits, const Sub
   }
 }
 
-std::vector<RecordCase> records_after(const System& system, const Facts& facts, const Move& move) {
+std::vector<RecordCase> records_after(const System& system, const Facts& facts, const Move& move,
+                                      const std::vector<bool>& is_shared) {
   const Substitution effect = effect_of(move);
   std::vector<RecordCase> cases;
   for (uint32_t number = 0; number < system.views.size(); ++number) {
     const View& view = system.views[number];
-    Formula stays = of_any_record(system, facts, number) && effect(view.present && view.known);
+    const bool may_break = !is_shared[number] || effect(facts.views[number]) != facts.views[number];
+    Formula stays =
+        !may_break ? false : of_any_record(system, facts, number) && effect(view.present && view.known);
     for (const Record& record : move.records) {
       if (record.view != number) continue;
       if (view.is_ring()) stays = stays && is_spared(view, record);
@@ -92,7 +95,7 @@ std::vector<RecordCase> records_after(const System& system, const Facts& facts, 
       with_fields.bind(view.fields, record.fields);
       cases.push_back({number, with_fields(view.present), with_fields});
     }
-    cases.push_back({number, stays, effect});
+    if (may_break) cases.push_back({number, stays, effect});
   }
   return cases;
 }

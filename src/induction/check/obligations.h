@@ -41,8 +41,10 @@ struct RecordCase {
   Substitution effect;  // It also gives the fields.
 };
 
-// Every record is of one of these.
-std::vector<RecordCase> records_after(const System& system, const Facts& facts, const Move& move);
+// Every record is of one of these, or else it keeps its facts for sure. `is_shared` is by view: all controls
+// have the same facts of it.
+std::vector<RecordCase> records_after(const System& system, const Facts& facts, const Move& move,
+                                      const std::vector<bool>& is_shared);
 std::vector<RecordCase> records_at_start(const System& system);
 
 Substitution initial_state(const System& system);

@@ -39,7 +39,7 @@ bool Candidate::add_sample(const Control& control, Runner& runner, walking::Dice
       while (oldest < newest && !runner.look_at(view, oldest)) ++oldest;
     }
     for (const size_t record : {oldest, newest, size_t{dice.below(records.size())}}) {
-      is_news = add_sampled_record(hulls, view, record, runner) || is_news;
+      is_news = add_sampled_record(is_shared(view) ? shared_ : hulls, view, record, runner) || is_news;
     }
   }
   return is_news;
@@ -89,13 +89,13 @@ void Candidate::generalise() {
 
 Control Candidate::phase_of(Control control) const {
   for (size_t index = 0; index < control.size(); ++index) {
-    if (std::ranges::count(system_.threads, splits()[index], &SystemThread::place) != 0) control[index] = 0;
+    if (templates_.is_passing[index]) control[index] = 0;
   }
   return control;
 }
 
 void Candidate::for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit) {
-  for (auto& [control, hulls] : hulls_) {
+  const auto visit_all = [&](const Control& control, Hulls& hulls) {
     visit(control, templates_.state, hulls.state);
     for (size_t view = 0; view < hulls.views.size(); ++view) {
       for (size_t index = 0; index < hulls.views[view].size(); ++index) {
@@ -104,15 +104,37 @@ void Candidate::for_each_hull(const std::function<void(const Control&, const Sha
         visit(control, templates_.views[view][index], hulls.views[view][index]);
       }
     }
-  }
+  };
+  visit_all(first_, shared_);
+  for (auto& [control, hulls] : hulls_) visit_all(control, hulls);
 }
 
 void Candidate::widen(const Control& control, const Shape& shape, Hull& hull,
                       std::span<const int64_t> point) {
   std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), shape.number}];
   hull.add(point);
-  hull.raise_ceilings(ceilings);
+  if (hull.lift_ceilings(ceilings, templates_.is_lean)) ++drops_[phase_of(control)];
   hull.rise_to(ceilings);
+}
+
+bool Candidate::catch_up(const Control& control) {
+  Hulls& hulls = hulls_of(control);
+  const Control phase = phase_of(control);
+  if (std::exchange(hulls.drops, drops_[phase]) == hulls.drops) return false;
+  const Facts before = facts(control);
+  const auto rises = [&](Hull& hull, const Shape& shape) {
+    return hull.rise_to(ceilings_[{phase, shape.number}]);
+  };
+  bool has_risen = rises(hulls.state, templates_.state);
+  for (size_t view = 0; view < hulls.views.size(); ++view) {
+    for (size_t index = 0; index < hulls.views[view].size(); ++index)
+      has_risen |= rises(hulls.views[view][index], templates_.views[view][index]);
+  }
+  if (!has_risen) return false;
+  hulls.state_facts.reset();
+  std::ranges::fill(hulls.record_facts, std::nullopt);
+  const Facts after = facts(control);
+  return before.state != after.state || before.views != after.views;
 }
 
 std::vector<Term> Candidate::record_terms(uint32_t view) const {
@@ -132,11 +154,12 @@ void Candidate::add_state(const Control& control, std::span<const int64_t> value
 }
 
 void Candidate::add_record(const Control& control, uint32_t view, std::span<const int64_t> values) {
-  Hulls& hulls = hulls_of(control);
+  Hulls& hulls = hulls_of(control, view);
   for (size_t index = 0; index < templates_.views[view].size(); ++index) {
     const size_t size = templates_.views[view][index].features.size();
     if (values[0] != 0)
-      widen(control, templates_.views[view][index], hulls.views[view][index], values.subspan(1, size));
+      widen(is_shared(view) ? first_ : control, templates_.views[view][index], hulls.views[view][index],
+            values.subspan(1, size));
     values = values.subspan(1 + size);
   }
   hulls.record_facts[view].reset();
@@ -157,14 +180,15 @@ Formula Candidate::state_facts(const Control& control) {
 }
 
 Formula Candidate::record_facts(const Control& control, uint32_t view) {
-  Hulls& hulls = hulls_of(control);
+  Hulls& hulls = hulls_of(control, view);
   if (!hulls.record_facts[view]) {
     Formula facts = true;
     Formula has_premise = templates_.views[view].size() == 1;
     for (size_t index = 0; index < hulls.views[view].size(); ++index) {
       effort_.spend(
           hulls.views[view][index].is_empty() ? 0 : pairs_of(templates_.views[view][index]) / kPairsRead);
-      facts = facts && hulls.views[view][index].facts(&hulls.state);
+      facts =
+          facts && hulls.views[view][index].facts(is_shared(view) ? &hulls.views[view][index] : &hulls.state);
       if (index > 0) has_premise = has_premise || templates_.views[view][index].premise;
     }
     hulls.record_facts[view] = facts && has_premise;
@@ -181,13 +205,17 @@ Facts Candidate::facts(const Control& control) {
 
 Candidate::Hulls& Candidate::hulls_of(const Control& control) {
   if (const auto found = hulls_.find(control); found != hulls_.end()) return found->second;
+  return hulls_.emplace(control, empty_hulls()).first->second;
+}
+
+Candidate::Hulls Candidate::empty_hulls() const {
   Hulls hulls{.state = Hull(templates_.state, templates_.thresholds)};
   for (const std::vector<Shape>& shapes : templates_.views) {
     hulls.views.emplace_back();
     for (const Shape& shape : shapes) hulls.views.back().emplace_back(shape, templates_.thresholds);
   }
   hulls.record_facts.resize(hulls.views.size());
-  return hulls_.emplace(control, std::move(hulls)).first->second;
+  return hulls;
 }
 
 }  // namespace ringcheck::induction

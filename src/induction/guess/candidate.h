@@ -36,6 +36,10 @@ class Candidate {
   void add_state(const Control& control, std::span<const int64_t> values);
   void add_record(const Control& control, uint32_t view, std::span<const int64_t> values);
 
+  // Drops the bounds that z3 has shown to be of no use in the control's phase. Gives whether it had any.
+  bool catch_up(const Control& control);
+
+  const std::vector<bool>& shared_views() const { return templates_.is_shared; }
   std::vector<Control> controls() const;
   // All are false for a control that has not been met.
   Formula state_facts(const Control& control);
@@ -48,18 +52,27 @@ class Candidate {
     std::vector<std::vector<Hull>> views;
     std::optional<Formula> state_facts;
     std::vector<std::optional<Formula>> record_facts;
+    uint64_t drops = 0;  // Those of its phase that it has caught up with.
   };
 
   void for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit);
   void widen(const Control& control, const Shape& shape, Hull& hull, std::span<const int64_t> point);
+  bool is_shared(uint32_t view) const { return templates_.is_shared[view]; }
+  Hulls empty_hulls() const;
   Hulls& hulls_of(const Control& control);
+  Hulls& hulls_of(const Control& control, uint32_t view) {
+    return is_shared(view) ? shared_ : hulls_of(control);
+  }
   bool add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner);
 
   const System& system_;
   Templates templates_;
   Effort& effort_;
   std::map<Control, Hulls> hulls_;
+  Hulls shared_ = empty_hulls();  // It counts as of the first phase.
+  Control first_ = Control(templates_.splits.size());
   std::map<std::pair<Control, uint32_t>, std::vector<int32_t>> ceilings_;  // By phase and shape.
+  std::map<Control, uint64_t> drops_;                                      // By phase.
   std::vector<int64_t> state_;
   std::vector<int64_t> point_;
 };

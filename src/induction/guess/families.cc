@@ -1,5 +1,7 @@
 #include "induction/guess/families.h"
 
+#include <ranges>
+
 namespace ringcheck::induction {
 namespace {
 
@@ -48,6 +50,8 @@ Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence
 void Families::join_those_that_keep_pace(const Evidence& phase) {
   const Shape& shape = *phase.shape;
   const bool is_fixed = state_.features[state_.length].constant().has_value();
+  // The closest first, since a count from a late base may keep pace with the counters from 0 as well.
+  std::multimap<int64_t, std::tuple<size_t, size_t, bool>> pairs;
   for (size_t one = shape.first_own; one < shape.features.size(); ++one) {
     for (size_t other = 1; other < one && one != shape.length; ++other) {
       // A view knows the spread only of its own features.
@@ -60,11 +64,17 @@ void Families::join_those_that_keep_pace(const Evidence& phase) {
       if (phase.points * kRarePhase < std::min(most_points_[first], most_points_[member(shape, own)]))
         continue;
       // A fixed length may be only two laps.
-      if (10 * spread < 3 * least || (is_fixed && spread <= scale_ + 4 && 5 * spread < 3 * least)) {
-        join(first, second);
-      } else if (shape.first_own == 0 && 2 * spread > least && root_of(first) != root_of(second)) {
-        apart_.emplace(first, second);
-      }
+      const bool keep_pace =
+          10 * spread < 3 * least || (is_fixed && spread <= scale_ + 4 && 5 * spread < 3 * least);
+      if (keep_pace || (shape.first_own == 0 && 2 * spread > least))
+        pairs.emplace(keep_pace ? spread : INT64_MAX, std::tuple(first, second, keep_pace));
+    }
+  }
+  for (const auto& [first, second, keep_pace] : std::views::values(pairs)) {
+    if (keep_pace) {
+      join(first, second);
+    } else if (root_of(first) != root_of(second)) {
+      apart_.emplace(first, second);
     }
   }
 }

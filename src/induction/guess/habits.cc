@@ -39,7 +39,7 @@ Tracking tracking_for(const OperandHabit& habit, int64_t scale) {
   if (habit.steps.low < 0)
     return habit.values.low >= 0 && habit.values.high <= scale ? Tracking{Tracking::kTotal, habit.values.high}
                                                                : Tracking{};
-  if (habit.steps.varies()) return {Tracking::kHighest};
+  if (habit.steps.varies()) return {Tracking::kHighest, habit.steps.low > 0 && habit.firsts.low > 0 ? 1 : 0};
   return habit.firsts.varies() && habit.steps.low > 0 ? Tracking{Tracking::kBase, habit.steps.low}
                                                       : Tracking{};
 }

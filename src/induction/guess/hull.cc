@@ -1,8 +1,8 @@
 #include "induction/guess/hull.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <unordered_map>
 
 #include "compiler/walk/dice.h"
 
@@ -139,16 +139,43 @@ void Hull::raise_ceilings(std::vector<int32_t>& ceilings) const {
   }
 }
 
-void Hull::rise_to(const std::vector<int32_t>& ceilings) {
-  for (size_t pair = 0; pair < bounds_.size(); ++pair) {
-    // A thread's place may be worth one or two.
-    if (bounds_[pair] > kSmallBound)
-      bounds_[pair] = std::max<int32_t>(bounds_[pair], std::max(ceilings[pair], 0) - kSmallBound);
+bool Hull::lift_ceilings(std::vector<int32_t>& ceilings, bool drops) const {
+  const std::vector<int32_t> old = ceilings;
+  raise_ceilings(ceilings);
+  bool has_dropped = false;
+  for (size_t pair = 0; pair < old.size(); ++pair) {
+    if (ceilings[pair] == old[pair] || old[pair] > thresholds_->back()) continue;
+    // Thresholds come in runs, around each size.
+    auto last = std::ranges::lower_bound(*thresholds_, std::max<int64_t>(old[pair], kSmallBound + 1));
+    while (last + 1 < thresholds_->end() && last[1] == last[0] + 1) ++last;
+    if (drops && old[pair] > kSmallBound && ceilings[pair] > *last) ceilings[pair] = INT32_MAX;
+    has_dropped |= ceilings[pair] > thresholds_->back();
   }
+  return has_dropped;
+}
+
+bool Hull::rise_to(const std::vector<int32_t>& ceilings) {
+  bool has_risen = false;
+  for (size_t pair = 0; pair < std::min(bounds_.size(), ceilings.size()); ++pair) {
+    // A thread's place may be worth one or two.
+    const int32_t least = std::max(ceilings[pair], 0) - kSmallBound;
+    if (bounds_[pair] <= kSmallBound || bounds_[pair] >= least) continue;
+    bounds_[pair] = least;
+    has_risen = true;
+  }
+  return has_risen;
 }
 
 std::optional<int64_t> Hull::rounded_bound(size_t high, size_t low) const {
   const auto is_end = [&](size_t feature) { return feature == 0 || feature == shape_->length; };
+  const auto is_sum_or_0 = [&](size_t feature) { return feature == 0 || shape_->is_sum[feature]; };
+  if (!shape_->compares_sums && is_sum_or_0(high) && is_sum_or_0(low)) return std::nullopt;
+  if (high == shape_->length || low == shape_->length) {
+    const size_t other = high + low - shape_->length;
+    const bool is_narrow = other != 0 && shape_->families[other] == shape_->families[0] &&
+                           !shape_->features[shape_->length].constant();
+    if (shape_->is_sum[other] || is_narrow) return std::nullopt;
+  }
   const bool are_related = shape_->families[high] == shape_->families[low];
   if (!are_related && !is_end(high) && !is_end(low)) return std::nullopt;
   const auto threshold = std::ranges::lower_bound(*thresholds_, bound(high, low));
@@ -257,7 +284,7 @@ Hull::Equation Hull::equation_of(uint32_t last) const {
   } else if (!has_lost_equations_) {
     return {};
   }
-  std::unordered_map<uint64_t, uint32_t> earlier;
+  boost::unordered_flat_map<uint64_t, uint32_t> earlier;
   for (uint32_t feature = 0; feature < last; ++feature) earlier.try_emplace(directions_[feature], feature);
   for (uint32_t less = 0; less < last; ++less) {
     for (uint32_t more = 0; more < last; ++more) {

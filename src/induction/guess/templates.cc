@@ -1,5 +1,6 @@
 #include "induction/guess/templates.h"
 
+#include <numeric>
 #include <ranges>
 #include <set>
 
@@ -108,6 +109,36 @@ std::vector<Term> kept_differences(const System& system) {
   return differences;
 }
 
+// The variables of which the term is one, as they are after the move. None, if it can be anything else.
+std::optional<std::vector<Term>> choices_of(const System& system, const Move& move, Term term) {
+  if (term->kind == TermNode::kIte) {
+    std::optional<std::vector<Term>> choices = choices_of(system, move, Term(term->parts[1].node));
+    const std::optional<std::vector<Term>> others = choices_of(system, move, Term(term->parts[2].node));
+    if (!choices || !others) return {};
+    for (const Term other : *others) add_once(*choices, other);
+    return choices;
+  }
+  const auto update = std::ranges::find(move.updates, term, &Update::value);
+  const Term variable = update == move.updates.end() ? term : update->variable;
+  return is_of_threads(system, variable.node()) ? std::optional(std::vector{variable}) : std::nullopt;
+}
+
+// The least and the greatest of some variables of a thread, if it sets another to one of them.
+std::vector<Term> kept_extremes(const System& system) {
+  std::vector<Term> extremes;
+  for (const Move& move : system.moves) {
+    for (const auto& [variable, value] : move.updates) {
+      if (value->kind != TermNode::kIte || !is_of_threads(system, variable.node())) continue;
+      std::vector<Term> choices = choices_of(system, move, value).value_or(std::vector<Term>());
+      std::ranges::sort(choices, {}, [](Term choice) { return choice->number; });
+      if (choices.size() < 2) continue;
+      for (const auto extreme : {min, max})
+        add_once(extremes, std::accumulate(choices.begin() + 1, choices.end(), choices[0], extreme));
+    }
+  }
+  return extremes;
+}
+
 Shape state_shape(const System& system, size_t& plain) {
   Shape shape{.features = {0}};
   for (const bool of_threads : {true, false}) {
@@ -122,6 +153,7 @@ Shape state_shape(const System& system, size_t& plain) {
     if (feature.view == kNone) add_once(shape.features, feature.term);
   }
   for (const Term difference : kept_differences(system)) add_once(shape.features, difference);
+  for (const Term extreme : kept_extremes(system)) add_once(shape.features, extreme);
   plain = shape.features.size();
   for (const Term remainder : tested_remainders(system)) add_once(shape.features, remainder);
   shape.is_exact.resize(plain);
@@ -164,6 +196,24 @@ Shape record_shape(const Shape& state, size_t plain, const std::vector<Term>& fe
   return shape;
 }
 
+bool is_passing(const System& system, Term split) {
+  const auto resets = [&](const Update& update) {
+    return update.variable == split && update.value == Term(0);
+  };
+  return std::ranges::count(system.threads, split, &SystemThread::place) != 0 ||
+         std::ranges::any_of(system.moves,
+                             [&](const Move& move) { return std::ranges::any_of(move.updates, resets); });
+}
+
+void mark_sums(const System& system, Shape& shape) {
+  for (const Term feature : shape.features) {
+    const auto is_sum = [&](const TermNode::Part& part) {
+      return std::ranges::count(system.hints.sums, Term(part.node)) != 0;
+    };
+    shape.is_sum.push_back(!feature.constant() && std::ranges::all_of(feature.summands(), is_sum));
+  }
+}
+
 class ViewShapes {
  public:
   ViewShapes(const System& system, const Shape& state, size_t plain)
@@ -171,6 +221,19 @@ class ViewShapes {
 
   std::vector<Shape> of(uint32_t view) const {
     return system_.views[view].is_ring() ? of_ring(view) : of_queue(view);
+  }
+
+  // What holds of an entry when it is made, and so for as long as it waits.
+  Shape of_entry_alone(uint32_t view) const {
+    Shape shape = record_shape(state_, 1, {state_.features[state_.length]}, {});
+    shape.length = shape.features.size() > 1 ? 1 : SIZE_MAX;
+    shape.has_large_bounds = shape.compares_sums = false;
+    shape.features.insert(shape.features.end(), system_.hints.bases.begin(), system_.hints.bases.end());
+    shape.is_exact.resize(shape.features.size(), true);
+    const Shape full = of_queue(view)[0];
+    shape.features.insert(shape.features.end(), full.features.begin() + plain_, full.features.end());
+    shape.is_exact.insert(shape.is_exact.end(), full.is_exact.begin() + plain_, full.is_exact.end());
+    return shape;
   }
 
  private:
@@ -227,6 +290,42 @@ class ViewShapes {
   size_t plain_;
 };
 
+Templates templates_with(const System& system, const std::vector<bool>& is_rare,
+                         const std::vector<Term>& tests, bool is_lean) {
+  Templates templates{
+      .splits = control_splits(system), .thresholds = thresholds_of(system), .is_lean = is_lean};
+  for (size_t index = 0; index < is_rare.size(); ++index) {
+    const Hints::Count& count = system.hints.counts[index];
+    if (is_rare[index])
+      templates.splits.insert(templates.splits.end(),
+                              {min(count.made, kRareCounts), min(count.placed, kRareCounts)});
+    // A base means nothing before the first entry.
+    if (count.has_base) templates.splits.push_back(as_number(count.made > 0));
+  }
+  templates.splits.insert(templates.splits.end(), tests.begin(), tests.end());
+  for (const Term split : templates.splits) templates.is_passing.push_back(is_passing(system, split));
+  size_t plain = 0;
+  templates.state = state_shape(system, plain);
+  mark_sums(system, templates.state);
+  const ViewShapes shapes(system, templates.state, plain);
+  for (uint32_t view = 0; view < system.views.size(); ++view) {
+    // A message that is sent once, as at a failover, tells of the state that it finds.
+    const auto is_sent_once = [&](const Hints::Operand& operand) {
+      return operand.view == view && is_rare[operand.count];
+    };
+    const bool is_shared =
+        is_lean && !system.views[view].is_ring() && std::ranges::none_of(system.hints.operands, is_sent_once);
+    templates.is_shared.push_back(is_shared);
+    templates.views.push_back(is_shared ? std::vector{shapes.of_entry_alone(view)} : shapes.of(view));
+  }
+  uint32_t number = 0;
+  for (Shape& shape : templates.views | std::views::join) {
+    shape.number = ++number;
+    mark_sums(system, shape);
+  }
+  return templates;
+}
+
 }  // namespace
 
 std::vector<Term> control_splits(const System& system) {
@@ -245,27 +344,14 @@ int64_t scale_of(const System& system) {
 }
 
 std::vector<Templates> templates_for(const System& system, const std::vector<bool>& is_rare) {
-  Templates templates{.splits = control_splits(system), .thresholds = thresholds_of(system)};
-  for (size_t index = 0; index < is_rare.size(); ++index) {
-    const Hints::Count& count = system.hints.counts[index];
-    if (is_rare[index])
-      templates.splits.insert(templates.splits.end(),
-                              {min(count.made, kRareCounts), min(count.placed, kRareCounts)});
-    // A base means nothing before the first entry.
-    if (count.has_base) templates.splits.push_back(as_number(count.made > 0));
-  }
-  size_t plain = 0;
-  templates.state = state_shape(system, plain);
-  const ViewShapes shapes(system, templates.state, plain);
-  for (uint32_t view = 0; view < system.views.size(); ++view) templates.views.push_back(shapes.of(view));
-  uint32_t number = 0;
-  for (Shape& shape : templates.views | std::views::join) shape.number = ++number;
-  std::vector<Templates> ladder = {templates};
-  for (const bool of_length : {true, false}) {
-    const std::vector<Term> tests = test_splits(system, of_length);
-    templates.splits.insert(templates.splits.end(), tests.begin(), tests.end());
-    if (!tests.empty()) ladder.push_back(templates);
-  }
+  const std::vector<Term> by_length = test_splits(system, true);
+  std::vector<Term> by_all = test_splits(system, false);
+  const bool has_more_tests = !by_all.empty();
+  by_all.insert(by_all.begin(), by_length.begin(), by_length.end());
+  std::vector<Templates> ladder = {templates_with(system, is_rare, {}, true)};
+  if (!by_length.empty()) ladder.push_back(templates_with(system, is_rare, by_length, true));
+  ladder.push_back(templates_with(system, is_rare, by_length, false));
+  if (has_more_tests) ladder.push_back(templates_with(system, is_rare, by_all, false));
   return ladder;
 }
 

@@ -10,9 +10,13 @@ namespace ringcheck::induction {
 
 struct Templates {
   std::vector<Term> splits;
+  std::vector<bool> is_passing;  // By split: it comes back to its old values, as a place does.
   Shape state;
   std::vector<std::vector<Shape>> views;
   std::vector<int64_t> thresholds;
+  // By view: its facts speak only of the record itself, and are the same for all controls.
+  std::vector<bool> is_shared;
+  bool is_lean = false;  // It has such views, and soon gives up a large bound.
 };
 
 // The control variables.
@@ -20,8 +24,8 @@ std::vector<Term> control_splits(const System& system);
 // About the size of the largest ring.
 int64_t scale_of(const System& system);
 
-// Those to try, in order. The later ones also split states by the threads' own tests: first by those that
-// compare a variable with the length, and then with a constant. `is_rare` is by Hints::counts.
+// Those to try, in order: lean ones first. The later ones also split states by the threads' own tests: by
+// those that compare a variable with the length, and at last with a constant. `is_rare` is by Hints::counts.
 std::vector<Templates> templates_for(const System& system, const std::vector<bool>& is_rare);
 
 }  // namespace ringcheck::induction

@@ -1,9 +1,10 @@
 #include "induction/guess/weaken.h"
 
+#include <bit>
 #include <numeric>
 #include <set>
 
-#include "induction/check/obligations.h"
+#include "induction/check/hangs.h"
 
 namespace ringcheck::induction {
 namespace {
@@ -21,12 +22,13 @@ class Weakening {
         solver_(system.length, effort) {}
 
   Invariant run() {
-    for (const Control& control : candidate_.controls()) reopen(control);
+    reopen_all();
     keep(initial_state(system_), records_at_start(system_));
     while (!open_.empty()) {
       const Control control = open_.begin()->second;
       open_.erase(open_.begin());
       visit(control);
+      if (open_.empty() && std::exchange(has_weakened_all_, false)) reopen_all();
     }
     Invariant invariant{splits_};
     for (const Control& control : candidate_.controls()) invariant.facts[control] = candidate_.facts(control);
@@ -34,6 +36,10 @@ class Weakening {
   }
 
  private:
+  void reopen_all() {
+    for (const Control& control : candidate_.controls()) reopen(control);
+  }
+
   // Controls that runs reach later wait for those before them.
   void reopen(const Control& control) {
     const Control phase = candidate_.phase_of(control);
@@ -46,20 +52,26 @@ class Weakening {
   }
 
   void visit(const Control& control) {
+    candidate_.catch_up(control);
     const Facts facts = candidate_.facts(control);
     const Solver::Assumption state(solver_, state_with(system_, splits_, control, facts));
-    rule_out_hazards(solver_, system_, facts);
+    // The check will ask again, so this only ends a hopeless attempt early.
+    if (std::has_single_bit(++visits_of_[control])) {
+      rule_out_hazards(solver_, system_, facts);
+      rule_out_deadlock(solver_, system_, facts);
+    }
     for (const Move& move : system_.moves) {
       if (is_plainly_disabled(solver_, move.guard)) continue;
       const Solver::Assumption guard(solver_, enabled(system_, facts, move.guard));
-      keep(effect_of(move), records_after(system_, facts, move));
+      keep(effect_of(move), records_after(system_, facts, move, candidate_.shared_views()));
     }
   }
 
   void keep(const Substitution& effect, const std::vector<RecordCase>& records) {
     for_each_control(solver_, splits_, effect, [&](const Control& target) {
+      if (candidate_.catch_up(target)) reopen(target);
       const auto state_facts = [&] { return candidate_.state_facts(target); };
-      while (const auto values = counterexample(effect, state_facts(), candidate_.state_terms())) {
+      while (const auto values = solver_.refute(state_facts(), candidate_.state_terms(), effect)) {
         const Formula before = state_facts();
         candidate_.add_state(target, *values);
         note_weakening(target, before != state_facts());
@@ -68,19 +80,14 @@ class Weakening {
         const Solver::Assumption premise(solver_, record.premise);
         const auto facts = [&] { return candidate_.record_facts(target, record.view); };
         while (const auto values =
-                   counterexample(record.effect, facts(), candidate_.record_terms(record.view))) {
+                   solver_.refute(facts(), candidate_.record_terms(record.view), record.effect)) {
           const Formula before = facts();
           candidate_.add_record(target, record.view, *values);
           note_weakening(target, before != facts());
+          has_weakened_all_ |= candidate_.shared_views()[record.view];
         }
       }
     });
-  }
-
-  std::optional<Solver::Values> counterexample(const Substitution& effect, Formula facts,
-                                               std::vector<Term> terms) {
-    for (Term& term : terms) term = effect(term);
-    return solver_.refute(effect(facts), terms);
   }
 
   void note_weakening(const Control& control, bool has_changed) {
@@ -98,7 +105,9 @@ class Weakening {
   Solver solver_;
   std::set<std::pair<Turn, Control>> open_;
   std::map<Control, Turn> turns_;
+  std::map<Control, uint64_t> visits_of_;
   uint64_t clock_ = 0;
+  bool has_weakened_all_ = false;  // By a fact that all controls share.
 };
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "induction/logic/solver.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
-#include <unordered_map>
 
 #include "induction/logic/z3_stack.h"
 
@@ -44,32 +44,34 @@ class Solver::Scopes {
     return inner == scopes_.rend() ? node : simplified(node, inner->simplified);
   }
 
-  std::optional<Values> refute(Formula goal, std::span<const Term> terms) {
+  std::optional<Values> refute(Formula goal, std::span<const Term> terms, const Substitution& effect) {
     if (std::ranges::any_of(scopes_, [](const Scope& scope) { return scope.assumed.is(false); })) {
       return std::nullopt;
     }
-    std::vector<Formula> open = Formula(simplified(goal.node())).conjuncts();
+    std::vector<Formula> open = Formula(simplified(effect(goal).node())).conjuncts();
     std::erase_if(open, [&](Formula part) { return is_assumed(part); });
     if (open.empty()) return std::nullopt;
     z3.keep(in_z3_);
     for (; in_z3_ < scopes_.size(); ++in_z3_) z3.push(scopes_[in_z3_].assumed);
-    std::vector<Term> wanted;
-    wanted.reserve(terms.size());
-    for (const Term term : terms) wanted.emplace_back(simplified(term.node()));
-    return z3.solve(!all(open), wanted);
+    return z3.solve(!all(open), [&] {
+      std::vector<Term> wanted;
+      wanted.reserve(terms.size());
+      for (const Term term : terms) wanted.emplace_back(simplified(effect(term).node()));
+      return wanted;
+    });
   }
 
   Z3Stack z3;
 
  private:
-  using Nodes = std::unordered_map<const TermNode*, const TermNode*>;
+  using Nodes = boost::unordered_flat_map<const TermNode*, const TermNode*>;
 
   struct Scope {
     Nodes definitions;  // A value may use symbols that were defined later.
     Nodes simplified;
     Formula assumed;
-    std::vector<bool> mentioned;                           // By symbol.
-    std::unordered_map<const TermNode*, int64_t> offsets;  // See split().
+    std::vector<bool> mentioned;                                  // By symbol.
+    boost::unordered_flat_map<const TermNode*, int64_t> offsets;  // See split().
   };
 
   // A bound as its sum and its constant, of which a greater one says more. Any other formula as itself.
@@ -145,8 +147,9 @@ Term Solver::simplified(Term term) { return Term(scopes_->simplified(term.node()
 
 Formula Solver::simplified(Formula formula) { return Formula(scopes_->simplified(formula.node())); }
 
-std::optional<Solver::Values> Solver::refute(Formula goal, std::span<const Term> terms) {
-  return scopes_->refute(goal, terms);
+std::optional<Solver::Values> Solver::refute(Formula goal, std::span<const Term> terms,
+                                             const Substitution& effect) {
+  return scopes_->refute(goal, terms, effect);
 }
 
 uint64_t Solver::queries() const { return scopes_->z3.queries(); }

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "induction/logic/effort.h"
-#include "induction/logic/term.h"
+#include "induction/logic/substitution.h"
 
 namespace ringcheck::induction {
 
@@ -39,8 +39,10 @@ class Solver {
   Term simplified(Term term);
   Formula simplified(Formula formula);
 
-  // Nothing if the goal follows. Otherwise, the values of the terms in a case where it is false.
-  std::optional<Values> refute(Formula goal, std::span<const Term> terms = {});
+  // Nothing if the goal follows. Otherwise, the values of the terms in a case where it is false. The effect
+  // applies to both.
+  std::optional<Values> refute(Formula goal, std::span<const Term> terms = {},
+                               const Substitution& effect = {});
   bool proves(Formula goal) { return !refute(goal); }
 
   uint64_t queries() const;

@@ -132,6 +132,8 @@ struct Hints {
   // What goes along a log: as a field, as of the last post, and then at the other stages.
   std::vector<std::vector<Term>> stages;
   std::vector<std::pair<Term, Term>> apart;  // They may keep pace in some runs, but not in all.
+  std::vector<Term> sums;                    // The variables and fields that only count entries.
+  std::vector<Term> bases;
   std::vector<Count> counts;
   std::vector<Operand> operands;
   std::vector<int64_t> sizes;
@@ -152,6 +154,7 @@ struct System {
   // It holds wherever the program's state is quiet, for some values of `hidden`. Waits read those too.
   Formula quiet;
   std::vector<Term> hidden;  // Each is 0 or 1.
+  std::vector<Term> frozen;  // From such a state on, no run changes them. They read `hidden` too.
 
   Hints hints;
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <numeric>
-#include <unordered_set>
 #include <utility>
 
 #include "base/error.h"
@@ -20,7 +20,7 @@ struct TermPool::Contents {
     size_t operator()(const TermNode* node) const {
       uint64_t hash = static_cast<uint64_t>(node->number) * 16 + node->kind;
       for (const Part& part : node->parts) {
-        hash = (hash ^ hash >> 29U) * 0x9e3779b97f4a7c15 + (uint64_t{part.node->id} << 20U) + part.factor;
+        hash = (hash ^ hash >> 29U) * 0x9e3779b97f4a7c15 + (uint64_t{part.node->id} << 24U) + part.factor;
       }
       return hash;
     }
@@ -37,7 +37,7 @@ struct TermPool::Contents {
 
   Effort* effort = nullptr;
   std::deque<TermNode> nodes;
-  std::unordered_set<const TermNode*, Hash, Alike> known;
+  boost::unordered_flat_set<const TermNode*, Hash, Alike> known;
   std::vector<Symbol> symbols;
   const TermNode* truths[2] = {};
 };
@@ -70,7 +70,7 @@ void bound_sum(TermNode& sum) {
   sum.high = is_open[1] ? INT64_MAX : static_cast<int64_t>(ends[1]);
 }
 
-const TermNode* intern(TermNode node) {
+const TermNode* intern(TermNode&& node) {
   if (pool->effort != nullptr) pool->effort->spend(1);
   if (const auto found = pool->known.find(&node); found != pool->known.end()) return *found;
   for (const Part& part : node.parts) {

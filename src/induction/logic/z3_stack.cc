@@ -54,7 +54,8 @@ class Z3Stack::Context {
     solver_->pop();
   }
 
-  std::optional<std::vector<int64_t>> solve(Formula formula, std::span<const Term> terms) {
+  std::optional<std::vector<int64_t>> solve(Formula formula,
+                                            const std::function<std::vector<Term>()>& terms) {
     ++queries;
     push(formula);
     z3::solver solver = *solver_;
@@ -65,8 +66,7 @@ class Z3Stack::Context {
     }
     if (answer == z3::unknown) throw Unproved(Obstacle::kEffort, "z3 could not decide a step of induction");
     std::optional<std::vector<int64_t>> values;
-    if (answer == z3::sat)
-      values = terms.empty() ? std::vector<int64_t>() : values_in(solver.get_model(), terms);
+    if (answer == z3::sat) values = values_in(solver, terms());
     pop();
     return values;
   }
@@ -106,8 +106,10 @@ class Z3Stack::Context {
     return answer;
   }
 
-  std::vector<int64_t> values_in(const z3::model& model, std::span<const Term> terms) {
+  std::vector<int64_t> values_in(const z3::solver& solver, std::span<const Term> terms) {
     std::vector<int64_t> values;
+    if (terms.empty()) return values;
+    const z3::model model = solver.get_model();
     for (const Term term : terms) {
       int64_t value = term.offset();
       if (!term.constant() && !model.eval(of(term.node()), true).is_numeral_i64(value)) {
@@ -170,7 +172,8 @@ void Z3Stack::keep(size_t depth) {
   while (context_->stack.size() > depth) context_->pop();
 }
 
-std::optional<std::vector<int64_t>> Z3Stack::solve(Formula formula, std::span<const Term> terms) {
+std::optional<std::vector<int64_t>> Z3Stack::solve(Formula formula,
+                                                   const std::function<std::vector<Term>()>& terms) {
   try {
     return context_->solve(formula, terms);
   } catch (const z3::exception& failure) {

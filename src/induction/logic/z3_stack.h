@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "induction/logic/effort.h"
@@ -22,7 +21,7 @@ class Z3Stack {
 
   // Nothing if the formula cannot hold with the stack, and else the values of the terms where it does. Throws
   // Unproved if z3 cannot tell, and what Effort does.
-  std::optional<std::vector<int64_t>> solve(Formula formula, std::span<const Term> terms);
+  std::optional<std::vector<int64_t>> solve(Formula formula, const std::function<std::vector<Term>()>& terms);
 
   uint64_t queries() const;
 

@@ -29,6 +29,7 @@ Errors::Errors(const Program& program, const Survey& survey, const Logs& logs, S
     if (survey.can_be_denied(id)) end.deniable = system.add_control("deniable." + name);
     end.limit = system.add_counter("limit." + name);
     end.flushed = system.add_counter("flushed." + name);
+    system.hints.sums.insert(system.hints.sums.end(), {end.limit, end.flushed});
     std::vector<Term> counts;
     for (const uint32_t site : logs[id].sites) counts.push_back(logs[id].posted.at(logs.entries(site).count));
     system.bound_by(end.flushed, counts);

@@ -168,6 +168,7 @@ class FlowBuilder {
                   .id = term_of(at.post.id, way),
                   .key = term_of(at.post.key, way),
                   .takes_id = at.id_variable != kNone && liveness_.live(id_, at.next, at.id_variable)};
+    term_of(at.post.fence, way);  // It may fail.
     for (const ExprId value : at.post.values) action.values.push_back(term_of(value, way));
     return action;
   }
@@ -207,7 +208,7 @@ class FlowBuilder {
   // fragment.cc has refused the local instructions that are not here, but for those that only lead on.
   // There is no way on from a value that is surely out of range, and `way` then has its alarm.
   std::vector<Way> after_local(const Instruction& at, Way& way) const {
-    if (at.code == Code::kRound) note_round(at, way);
+    if (at.code == Code::kRound && !is_new_round(at, way)) return {};
     const Term index = term_of(at.index, way);
     const Term value = term_of(at.value, way);
     way.pc = at.next;
@@ -232,11 +233,14 @@ class FlowBuilder {
     return ways;
   }
 
-  // A loop with no step is unrolled, and so is not `endless`, if its small variables count its rounds.
-  void note_round(const Instruction& at, Way& way) const {
+  // A loop with no step is unrolled, and so is not `endless`, if its small variables count its rounds. To
+  // begin a round with the same ones again is an alarm.
+  bool is_new_round(const Instruction& at, Way& way) const {
     Position position = position_of(way);
-    if (std::ranges::count(way.rounds, position) != 0) refuse("a loop with no step" + values_.at(at.where));
+    const bool is_new = std::ranges::count(way.rounds, position) == 0;
+    way.command.alarm(!is_new, "a loop with no step" + values_.at(at.where));
     way.rounds.push_back(std::move(position));
+    return is_new;
   }
 
   // A kAwait is a spot, but no step.

@@ -133,8 +133,7 @@ void admit(const Array& array) {
 void admit(const Stream& stream) {
   const auto& [name, messages, ordered, sequence, excess, exemption] = stream;
   modelled(messages, sequence, excess);
-  immaterial(name);
-  refuse_if(!ordered, "an unordered stream");
+  immaterial(name, ordered);  // A delivery out of order is an alarm either way.
   refuse_if(exemption != kNone, "`exempt`");
 }
 

@@ -42,7 +42,7 @@ Point Logs::after_entry(const Point& stage, uint32_t site, bool is_signaled) con
         sum.kind == RunningSum::kSignaled ||
         (sum.moves_with != kNone && sums_[sum.moves_with].kind == RunningSum::kSignaled);
     if (sum.site != site || (needs_signal && !is_signaled)) continue;
-    value = sum.kind == RunningSum::kHighest ? max(value, sum.operand) : value + sum.operand;
+    value = sum.kind == RunningSum::kHighest ? max(value + sum.least, sum.operand) : value + sum.operand;
   }
   return point;
 }
@@ -164,12 +164,13 @@ void Logs::track(uint32_t site, Term operand, const Tracking& tracking) {
         stages.push_back(own.base->variable + tracking.step * stage->at(count));
         system_.hints.features.push_back({stages.back()});
       }
+      system_.hints.bases.push_back(own.base->variable);
       system_.hints.apart.emplace_back(stages[1], log.posted.at(count));
       break;
     }
     case Tracking::kHighest:
-      add_sum({RunningSum::kHighest, site, count, operand + (operand == own.slot ? 1 : 0)}, name + ".highest",
-              !is_id, is_id);
+      add_sum({RunningSum::kHighest, site, count, operand + (operand == own.slot ? 1 : 0), tracking.step},
+              name + ".highest", !is_id, is_id);
       break;
     case Tracking::kTotal:
       add_sum({RunningSum::kTotal, site, count, min(max(operand, 0), tracking.step), 0, tracking.step},
@@ -233,14 +234,14 @@ uint32_t Logs::add_view(uint32_t site, const Point& stage, uint32_t order, std::
 
 void Logs::add_facts_and_hints(const Log& log) {
   Point origin;
-  std::vector<Term> counts;
   for (const auto& [sum, variable] : log.posted) {
     origin[sum] = 0;
     std::vector<Term>& stages = system_.hints.stages.emplace_back(1, sums_[sum].before_entry);
     for (const Point* stage : {&log.posted, &log.placed, &log.polled, &log.received}) {
       if (stage->contains(sum)) stages.push_back(stage->at(sum));
     }
-    if (sums_[sum].kind == RunningSum::kCount) counts.push_back(variable);
+    if (sums_[sum].kind != RunningSum::kHighest)
+      system_.hints.sums.insert(system_.hints.sums.end(), stages.begin(), stages.end());
   }
   system_.hints.features.push_back({count(log.posted)});
   system_.known = system_.known && precedes(log.received, log.placed) &&
@@ -249,7 +250,7 @@ void Logs::add_facts_and_hints(const Log& log) {
     system_.known = system_.known && precedes(origin, *stage) && precedes(*stage, log.posted);
     system_.hints.features.push_back({count(*stage)});
     for (const auto& [sum, variable] : *stage) {
-      if (sums_[sum].kind == RunningSum::kCount) system_.bound_by(variable, counts);
+      if (sums_[sum].kind == RunningSum::kCount) system_.bound_by(variable, {log.posted.at(sum)});
     }
   }
 }
@@ -266,9 +267,9 @@ Formula Logs::precedes(const Point& early, const Point& late) const {
     const RunningSum& sum = sums_[index];
     facts.push_back(*gain(index) >= 0);
     if (const std::optional<Term> entries = gain(sum.moves_with)) {
-      facts.push_back(sum.kind == RunningSum::kHighest
-                          ? *entries > 0 || *gain(index) <= 0
-                          : sum.least * *entries <= *gain(index) && *gain(index) <= sum.most * *entries);
+      facts.push_back(sum.least * *entries <= *gain(index));
+      facts.push_back(sum.kind == RunningSum::kHighest ? *entries > 0 || *gain(index) <= 0
+                                                       : *gain(index) <= sum.most * *entries);
     }
   }
   return all(facts);

@@ -24,7 +24,7 @@ struct RunningSum {
   uint32_t site = 0;
   uint32_t moves_with = kNone;  // It changes only where that count does.
   Term operand;
-  int64_t least = 0;  // What it gains each time, unless it is a kHighest.
+  int64_t least = 0;  // What it gains each time. A kHighest has no `most`.
   int64_t most = 1;
   Term before_entry;  // The field of the views.
 };

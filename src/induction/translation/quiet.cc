@@ -49,6 +49,15 @@ Formula quiet_formula(const Counters& counters) {
   return quiet;
 }
 
+std::vector<Term> frozen_terms(const Counters& counters) {
+  std::vector<Term> terms;
+  terms.reserve(counters.program.ends());
+  for (EndId end = 0; end < counters.program.ends(); ++end)
+    terms.push_back(
+        ite(equal(counters.errors.hidden(end), 1), counters.logs.count(counters.logs[end].placed), 0));
+  return terms;
+}
+
 std::optional<Alternatives> quiet_rule_of(const Counters& counters, const Action& action) {
   const EndId end = action.picked;
   const Errors& errors = counters.errors;

@@ -14,6 +14,10 @@ namespace ringcheck::induction {
 // It holds in every quiet state.
 Formula quiet_formula(const Counters& counters);
 
+// An end that is in error in a quiet state has nothing in flight or in its peer's placement queue, and its
+// later posts send nothing. So no more of its log is ever placed, even while its error stays hidden.
+std::vector<Term> frozen_terms(const Counters& counters);
+
 // For a test: the ways in which it can go in a quiet state. They change no variable.
 std::optional<Alternatives> quiet_rule_of(const Counters& counters, const Action& action);
 // For a `poll` or a `recv`: it holds in every quiet state in which that waits.

@@ -19,6 +19,7 @@ Replies::Replies(const Values& values, const Sites& sites, const Logs& logs, con
     };
     if (site.kind == SiteKey::kAdd) {
       bags_[number] = {counter(".ran"), entries.addends == kNone ? Term(0) : counter(".added")};
+      system.hints.sums.push_back(bags_[number].ran);
       system.bound_by(bags_[number].ran, {logs[site.log].posted.at(entries.count)});
     }
     if (!site.has_result()) continue;
@@ -27,6 +28,7 @@ Replies::Replies(const Values& values, const Sites& sites, const Logs& logs, con
     Single& single = singles_[number] = {
         system.add_control(site.name + ".phase"), counter(".number"),
         is_small ? system.add_control(site.name + ".result") : counter(".result", modulus)};
+    system.hints.sums.push_back(single.number);
     if (site.kind != SiteKey::kAtomic) continue;
     single.operand = counter(".operand");
     single.expected = site.swaps ? counter(".expected") : 0;

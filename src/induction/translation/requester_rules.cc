@@ -60,6 +60,11 @@ void take_words(const Counters& counters, const Action& action, uint32_t site, C
   command.set(std::move(fields));
 }
 
+// Of the site's entry in the views' fields.
+Term id_of(const Counters& counters, uint32_t site) {
+  return counters.logs.entries(site).id + counters.sites.all()[site].id_tag;
+}
+
 // No signaled request lies between `polled` and the entry in the views' fields.
 Formula is_first_signaled(const Counters& counters, EndId end) {
   const Log& log = counters.logs[end];
@@ -83,7 +88,7 @@ Command poll_success(const Counters& counters, EndId end, uint32_t site) {
                                    counters.errors.may_be_accepted(end, counters.logs.position(end)) &&
                                    counters.replies.are_answered(end, after))
       .then(Logs::move(polled, after))
-      .set({{counters.results.value, 0}, {counters.results.id, entry.id}});
+      .set({{counters.results.value, 0}, {counters.results.id, id_of(counters, site)}});
 }
 
 // The first error completion is of any request before which all signaled ones are polled. Each later one is
@@ -109,7 +114,7 @@ std::vector<Command> failed_requests(const Counters& counters, const Action& act
           Command()
               .pick(view, is_first ? is_first_signaled(counters, end) : equal(position, errors.released(end)))
               .then(errors.release(end, position))
-              .set(counters.results.id, counters.logs.entries(site).id));
+              .set(counters.results.id, id_of(counters, site)));
     }
   }
   return ways;
@@ -130,7 +135,7 @@ Alternatives post_rule(const Counters& counters, const Action& action) {
     command.then(counters.logs.append(site.results, false));
   }
   if (site.notice) command.set(entry.payload, Sites::payload_of(action.notice, *site.notice));
-  if (!entry.id.constant()) command.set(entry.id, action.id);
+  if (!entry.id.constant()) command.set(entry.id, action.id - site.id_tag);
   if (!entry.stores.constant()) {
     command.set(entry.stores,
                 counters.logs.count(counters.logs[counters.sites.store_log(action.thread)].posted));

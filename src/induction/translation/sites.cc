@@ -8,6 +8,7 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr uint32_t kLongestRequest = 8;
+constexpr int64_t kLeastTag = 8;
 constexpr int64_t kLargestAddend = 1 << 20;
 
 NoticeForm form_of(Term notice) {
@@ -104,6 +105,8 @@ std::optional<SiteKey> Sites::key_of(const Action& action) const {
   }
   key.kind = kind_of(action, key);
   if (at.post.notice != kNone) key.notice = form_of(action.notice);
+  if (survey_.takes_ids(key.log) && !action.id.constant() && action.id.offset() > kLeastTag)
+    key.id_tag = action.id.offset();
   if (key.kind == SiteKey::kSend) key.send_pc = &at - program_.threads[action.thread].code.data();
   return key;
 }

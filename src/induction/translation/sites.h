@@ -42,6 +42,7 @@ struct SiteKey {
   std::vector<uint32_t> locals;  // Of each source or result.
   std::optional<NoticeForm> notice;
   uint32_t send_pc = kNone;  // Two `send`s may mean different things.
+  int64_t id_tag = 0;        // So may two ids that differ by a constant. Its entries keep the rest.
   auto operator<=>(const SiteKey&) const = default;
 
   bool is_request() const { return kind > kStore; }

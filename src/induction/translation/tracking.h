@@ -10,7 +10,7 @@ struct Tracking {
   enum Kind : uint8_t {
     kNothing,
     kBase,     // The operand less `step` for each entry before it, as of the last post.
-    kHighest,  // The greatest so far.
+    kHighest,  // The greatest so far, but at least `step` more than at the entry before.
     kTotal,    // Their sum, with each kept from 0 to `step`.
   };
   Kind kind = kNothing;

@@ -95,6 +95,7 @@ Translation translated(const Program& program, const std::vector<Tracking>& trac
 
   system.done = done_formula(counters, translation);
   system.quiet = quiet_formula(counters);
+  system.frozen = frozen_terms(counters);
   add_properties(counters, program.invariants, Command(), system);
   Command when_final;
   for (const Term hidden : system.hidden) when_final.set(hidden, when_final.choose(0, 1));

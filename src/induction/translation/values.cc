@@ -1,7 +1,5 @@
 #include "induction/translation/values.h"
 
-#include <bit>
-
 #include "base/error.h"
 #include "induction/logic/unproved.h"
 #include "language/evaluate.h"
@@ -25,6 +23,15 @@ int64_t reduces_by(const Program& program, ExprId id) {
   if (expr.op == Op::kWrap) return expr.value;
   if ((expr.op != Op::kMod && expr.op != Op::kBitAnd) || program.exprs[expr.b].op != Op::kConst) return 0;
   return std::min(program.exprs[expr.b].value, kLargestValue) + (expr.op == Op::kBitAnd ? 1 : 0);
+}
+
+// `term & mask`. Each run of ones is the difference of two remainders.
+Term masked(Term term, int64_t mask) {
+  if (mask < 0) return term - masked(term, ~mask);
+  if (mask == 0) return 0;
+  const int64_t lowest = mask & -mask;
+  const int64_t past = (mask + lowest) & ~mask;
+  return mod(term, past) - mod(term, lowest) + masked(term, mask + lowest - past);
 }
 
 Formula truth_of(Term term) { return differ(term, 0); }
@@ -150,7 +157,8 @@ class Values::Evaluation {
       check(when && !result.has_value(), expr);
       return {result.value_or(0), magnitude(result.value_or(0))};
     }
-    if ((expr.op == Op::kMul || expr.op == Op::kBitAnd) && a.term.constant()) std::swap(a, b);
+    const bool is_of_bits = expr.op == Op::kBitAnd || expr.op == Op::kBitOr || expr.op == Op::kBitXor;
+    if ((expr.op == Op::kMul || is_of_bits) && a.term.constant()) std::swap(a, b);
     const std::optional<int64_t> by = b.term.constant();
     const bool shifts = by && *by >= 0 && *by < 61;
     if (expr.op == Op::kMul && by) return {*by * a.term, a.reach * magnitude(*by)};
@@ -158,8 +166,11 @@ class Values::Evaluation {
     if (expr.op == Op::kMod && by > 0) return {mod(a.term, *by), *by};
     if (expr.op == Op::kShl && shifts) return {(int64_t{1} << *by) * a.term, a.reach << *by};
     if (expr.op == Op::kShr && shifts) return {div(a.term, int64_t{1} << *by), a.reach};
-    if (expr.op == Op::kBitAnd && by >= 0 && *by < kLargestValue && std::has_single_bit<uint64_t>(*by + 1)) {
-      return {mod(a.term, *by + 1), *by};
+    if (is_of_bits && by && magnitude(*by) < kLargestValue) {
+      const Term common = masked(a.term, *by);
+      const __int128 reach = 2 * (a.reach + magnitude(*by));
+      if (expr.op == Op::kBitAnd) return {common, *by >= 0 ? *by : reach};
+      return {a.term + *by - (expr.op == Op::kBitOr ? 1 : 2) * common, reach};
     }
     const auto is_flag = [](const Value& value) { return value.term->low >= 0 && value.term->high <= 1; };
     if (is_flag(a) && is_flag(b)) {
@@ -194,6 +205,10 @@ Values::Values(const Program& program) : program_(program) {
       for (const ExprId value : at.post.values) moduli_.insert(reduces_by(program, value));
     }
   }
+  // What counts up to the length is no cursor, even if it is unpacked by such a remainder.
+  for (const Stream& stream : program.streams) {
+    if (stream.messages > kLeastUnwrapped) counts_.insert(stream.messages + 1);
+  }
 }
 
 Term Values::high(const Type& type) const {
@@ -212,7 +227,8 @@ bool Values::has_at_most(const Type& type, int64_t values) {
 
 int64_t Values::modulus(const Type& type) const {
   const bool is_cyclic = type.sequence == kNone && type.low == 0 && type.high < kLargestValue &&
-                         type.high + 1 >= kLeastUnwrapped && moduli_.contains(type.high + 1);
+                         type.high + 1 >= kLeastUnwrapped && moduli_.contains(type.high + 1) &&
+                         (type.wraps || !counts_.contains(type.high + 1));
   return is_cyclic ? type.high + 1 : 0;
 }
 

@@ -52,6 +52,7 @@ class Values {
   const Program& program_;
   Term length_;
   std::set<int64_t> moduli_;
+  std::set<int64_t> counts_;
 };
 
 }  // namespace ringcheck::induction
