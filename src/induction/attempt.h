@@ -25,7 +25,8 @@ struct Attempt {
   // If there is none, the program has no violation. If its length is `any`, that holds from least_length()
   // on.
   std::optional<Obstacle> obstacle;
-  std::string why;  // One line on the obstacle.
+  std::string why;      // One line on the obstacle.
+  std::string details;  // As in Unproved.
   uint64_t effort = 0;
   uint64_t controls = 0;  // Of the invariant.
   uint64_t mapped_runs = 0;

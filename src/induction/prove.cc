@@ -92,6 +92,7 @@ void note_obstacle(Attempt& attempt, const auto& work) {
   } catch (const Unproved& unproved) {
     attempt.obstacle = unproved.obstacle;
     attempt.why = unproved.what();
+    attempt.details = unproved.details;
   }
 }
 

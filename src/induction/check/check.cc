@@ -45,7 +45,6 @@ void check_invariant(const System& system, const Invariant& invariant, Effort& e
   for (const auto& [control, facts] : invariant.facts) {
     const Solver::Assumption state(solver, state_with(system, invariant.splits, control, facts));
     rule_out_hazards(solver, system, facts);
-    rule_out_deadlock(solver, system, facts);
     for (const Move& move : system.moves) {
       if (is_plainly_disabled(solver, move.guard)) continue;
       const Solver::Assumption guard(solver, enabled(system, facts, move.guard));
@@ -54,6 +53,7 @@ void check_invariant(const System& system, const Invariant& invariant, Effort& e
         passages.push_back({control, &move, std::move(target)});
       }
     }
+    rule_out_deadlock(solver, system, facts);
   }
   rule_out_cycles(solver, system, invariant, passages);
 }

@@ -113,7 +113,7 @@ void Candidate::widen(const Control& control, const Shape& shape, Hull& hull,
                       std::span<const int64_t> point) {
   std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), shape.number}];
   hull.add(point);
-  if (hull.lift_ceilings(ceilings, templates_.is_lean)) ++drops_[phase_of(control)];
+  if (hull.lift_ceilings(ceilings)) ++drops_[phase_of(control)];
   hull.rise_to(ceilings);
 }
 

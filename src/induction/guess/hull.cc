@@ -139,7 +139,7 @@ void Hull::raise_ceilings(std::vector<int32_t>& ceilings) const {
   }
 }
 
-bool Hull::lift_ceilings(std::vector<int32_t>& ceilings, bool drops) const {
+bool Hull::lift_ceilings(std::vector<int32_t>& ceilings) const {
   const std::vector<int32_t> old = ceilings;
   raise_ceilings(ceilings);
   bool has_dropped = false;
@@ -148,7 +148,7 @@ bool Hull::lift_ceilings(std::vector<int32_t>& ceilings, bool drops) const {
     // Thresholds come in runs, around each size.
     auto last = std::ranges::lower_bound(*thresholds_, std::max<int64_t>(old[pair], kSmallBound + 1));
     while (last + 1 < thresholds_->end() && last[1] == last[0] + 1) ++last;
-    if (drops && old[pair] > kSmallBound && ceilings[pair] > *last) ceilings[pair] = INT32_MAX;
+    if (shape_->is_lean && old[pair] > kSmallBound && ceilings[pair] > *last) ceilings[pair] = INT32_MAX;
     has_dropped |= ceilings[pair] > thresholds_->back();
   }
   return has_dropped;
@@ -170,7 +170,7 @@ std::optional<int64_t> Hull::rounded_bound(size_t high, size_t low) const {
   const auto is_end = [&](size_t feature) { return feature == 0 || feature == shape_->length; };
   const auto is_sum_or_0 = [&](size_t feature) { return feature == 0 || shape_->is_sum[feature]; };
   if (!shape_->compares_sums && is_sum_or_0(high) && is_sum_or_0(low)) return std::nullopt;
-  if (high == shape_->length || low == shape_->length) {
+  if (shape_->is_lean && (high == shape_->length || low == shape_->length)) {
     const size_t other = high + low - shape_->length;
     const bool is_narrow = other != 0 && shape_->families[other] == shape_->families[0] &&
                            !shape_->features[shape_->length].constant();

@@ -20,9 +20,12 @@ struct Shape {
   std::vector<Term> features;  // The first is 0.
   size_t first_own = 0;        // Those before it are the first features of the state's shape.
   std::vector<bool> is_exact;  // It stands only in equations.
-  std::vector<bool> is_sum;    // It counts along a log. Bounds on it by the length would only hold by chance.
+  std::vector<bool> is_sum;    // It counts along a log.
   bool compares_sums = true;   // With each other, and with 0.
-  size_t length = SIZE_MAX;    // The feature that is the length. It has only small bounds.
+  // It does without the bounds that mostly hold by chance: those of a sum or a small value by the length, and
+  // a large one that z3 takes far past all runs.
+  bool is_lean = false;
+  size_t length = SIZE_MAX;  // The feature that is the length. It has only small bounds.
   // By feature. Two are compared only if they are of one family, or if one of them is 0 or the length.
   std::vector<size_t> families;
   bool has_large_bounds = true;
@@ -48,9 +51,8 @@ class Hull {
   // Takes each bound that is not small to be about the greatest that it is in any hull which shares these
   // `ceilings`. They start empty.
   void raise_ceilings(std::vector<int32_t>& ceilings) const;
-  // The same after a point of z3's. A large bound that has gone far beyond all runs is mostly of no use, and
-  // would give way step by step, so its ceiling goes if `drops`. Gives whether any has gone.
-  bool lift_ceilings(std::vector<int32_t>& ceilings, bool drops) const;
+  // The same after a point of z3's. Gives whether a ceiling has passed the last threshold.
+  bool lift_ceilings(std::vector<int32_t>& ceilings) const;
   bool rise_to(const std::vector<int32_t>& ceilings);  // Gives whether a bound has.
 
   // `state` is the hull of the state's shape, whose facts go without saying.

@@ -205,7 +205,8 @@ bool is_passing(const System& system, Term split) {
                              [&](const Move& move) { return std::ranges::any_of(move.updates, resets); });
 }
 
-void mark_sums(const System& system, Shape& shape) {
+void complete_shape(const System& system, bool is_lean, Shape& shape) {
+  shape.is_lean = is_lean;
   for (const Term feature : shape.features) {
     const auto is_sum = [&](const TermNode::Part& part) {
       return std::ranges::count(system.hints.sums, Term(part.node)) != 0;
@@ -292,8 +293,7 @@ class ViewShapes {
 
 Templates templates_with(const System& system, const std::vector<bool>& is_rare,
                          const std::vector<Term>& tests, bool is_lean) {
-  Templates templates{
-      .splits = control_splits(system), .thresholds = thresholds_of(system), .is_lean = is_lean};
+  Templates templates{.splits = control_splits(system), .thresholds = thresholds_of(system)};
   for (size_t index = 0; index < is_rare.size(); ++index) {
     const Hints::Count& count = system.hints.counts[index];
     if (is_rare[index])
@@ -306,7 +306,7 @@ Templates templates_with(const System& system, const std::vector<bool>& is_rare,
   for (const Term split : templates.splits) templates.is_passing.push_back(is_passing(system, split));
   size_t plain = 0;
   templates.state = state_shape(system, plain);
-  mark_sums(system, templates.state);
+  complete_shape(system, is_lean, templates.state);
   const ViewShapes shapes(system, templates.state, plain);
   for (uint32_t view = 0; view < system.views.size(); ++view) {
     // A message that is sent once, as at a failover, tells of the state that it finds.
@@ -321,7 +321,7 @@ Templates templates_with(const System& system, const std::vector<bool>& is_rare,
   uint32_t number = 0;
   for (Shape& shape : templates.views | std::views::join) {
     shape.number = ++number;
-    mark_sums(system, shape);
+    complete_shape(system, is_lean, shape);
   }
   return templates;
 }

@@ -16,7 +16,6 @@ struct Templates {
   std::vector<int64_t> thresholds;
   // By view: its facts speak only of the record itself, and are the same for all controls.
   std::vector<bool> is_shared;
-  bool is_lean = false;  // It has such views, and soon gives up a large bound.
 };
 
 // The control variables.

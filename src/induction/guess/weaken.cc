@@ -56,15 +56,27 @@ class Weakening {
     const Facts facts = candidate_.facts(control);
     const Solver::Assumption state(solver_, state_with(system_, splits_, control, facts));
     // The check will ask again, so this only ends a hopeless attempt early.
-    if (std::has_single_bit(++visits_of_[control])) {
-      rule_out_hazards(solver_, system_, facts);
-      rule_out_deadlock(solver_, system_, facts);
-    }
+    if (std::has_single_bit(++visits_of_[control])) rule_out_violations(control, facts);
     for (const Move& move : system_.moves) {
       if (is_plainly_disabled(solver_, move.guard)) continue;
       const Solver::Assumption guard(solver_, enabled(system_, facts, move.guard));
       keep(effect_of(move), records_after(system_, facts, move, candidate_.shared_views()));
     }
+  }
+
+  void rule_out_violations(const Control& control, const Facts& facts) try {
+    rule_out_hazards(solver_, system_, facts);
+    rule_out_deadlock(solver_, system_, facts);
+  } catch (Unproved& unproved) {
+    const auto list = [&](const std::string& heading, Formula formula) {
+      unproved.details += heading + ":\n";
+      for (const Formula fact : formula.conjuncts()) unproved.details += "  " + text_of(fact.node()) + "\n";
+    };
+    list("control", has_control(splits_, control));
+    list("state", facts.state);
+    for (size_t view = 0; view < facts.views.size(); ++view)
+      list(system_.views[view].name, facts.views[view]);
+    throw;
   }
 
   void keep(const Substitution& effect, const std::vector<RecordCase>& records) {

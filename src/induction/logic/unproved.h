@@ -19,6 +19,7 @@ class Unproved : public std::runtime_error {
  public:
   Unproved(Obstacle obstacle, const std::string& why) : std::runtime_error(why), obstacle(obstacle) {}
   Obstacle obstacle;
+  std::string details;  // For whoever works on the prover: the facts that were too weak.
 };
 
 [[noreturn]] inline void refuse(const std::string& what) {
