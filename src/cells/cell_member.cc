@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "search/proof/attempt.h"
 
 namespace ringcheck::cells {
 
@@ -11,6 +12,7 @@ using search::Setback;
 namespace {
 
 constexpr uint64_t kWelcomesPerSuspicion = 5;
+constexpr uint32_t kMostDamages = 3;
 
 }  // namespace
 
@@ -94,19 +96,17 @@ void CellMember::give_up(const Setback& setback) {
       .send(search::encode(Letter(Report{.setback = setback})));
 }
 
+// Damage to the overflow is a fault like any other, and says nothing against the checkpoint. Only if it keeps
+// coming does it count as a failed check, which bounds the tries.
 bool CellMember::work_as_owner() {
-  try {
-    return owner_ && owner_->work();
-  } catch (const Setback& setback) {
-    give_up(setback);
-  } catch (const FailedCheck& error) {
-    give_up({Setback::kFailedCheck, error.what()});
-    failed_own_check_ = error.what();
-  } catch (const ScratchError& error) {
-    give_up({Setback::kFailedCheck, error.what()});
-  } catch (const std::bad_alloc&) {
-    give_up({Setback::kNoRoom, "a member's cells outgrew its memory"});
-  }
+  bool worked = true;
+  std::optional<search::Mishap> mishap =
+      search::attempt([&] { worked = owner_ && owner_->work(); }, "a member's cells outgrew its memory");
+  if (!mishap) return worked;
+  if (mishap->is_of_machine) failed_own_check_ = mishap->setback.what;
+  if (mishap->is_of_disk)
+    mishap->setback.kind = ++damages_ > kMostDamages ? Setback::kFailedCheck : Setback::kLostCheckpoint;
+  give_up(mishap->setback);
   return true;
 }
 
@@ -148,6 +148,7 @@ MemberStatus CellMember::status() const {
     status.last_trouble = last_trouble_->what;
     status.met_failed_check = last_trouble_->kind == Setback::kFailedCheck;
   }
+  status.disk_unsound = damages_ > kMostDamages;
   if (leader_) leader_->describe(status);
   if (outcome_) status.phase = MemberPhase::kFinished;
   group_.add_suspects(status.suspects);

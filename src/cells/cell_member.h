@@ -62,6 +62,7 @@ class CellMember final : public SearchMember {
   std::optional<search::Setback> setback_;  // Of this epoch.
   std::optional<search::Setback> last_trouble_;
   std::string failed_own_check_;
+  uint32_t damages_ = 0;
 };
 
 }  // namespace ringcheck::cells

@@ -134,6 +134,7 @@ TEST_F(CellOverflow, ADamagedPageChangesNoAnswer) {
   group.scratch->damaged_read = 200;
   finish();
   EXPECT_GT(group.scratch->reads, group.scratch->damaged_read);
+  EXPECT_EQ(group.leader().status().failed_checks, 0);
 }
 
 }  // namespace

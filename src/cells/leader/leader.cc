@@ -6,6 +6,7 @@
 
 #include "base/failed_check.h"
 #include "cells/tree/move_list.h"
+#include "search/proof/attempt.h"
 
 namespace ringcheck::cells {
 
@@ -13,7 +14,6 @@ using search::Setback;
 
 namespace {
 
-constexpr uint32_t kMostFailedChecks = 3;
 constexpr uint32_t kLeastPlotsForAMember = 7;
 constexpr uint64_t kBytesOfAMessage = 32 << 10;  // So many cost as much again.
 constexpr uint32_t kMostSurveyStates = 24'000;
@@ -362,7 +362,7 @@ void Leader::suffer(const Setback& setback) {
     run_out_of_room(setback.what);
   } else if (setback.kind == Setback::kLostCheckpoint) {
     start_afresh(setback.what);
-  } else if (++failed_checks_ > kMostFailedChecks) {
+  } else if (++failed_checks_ > search::kMostFailedChecks) {
     outcome_ =
         outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound);
     course_ = Course::kEnded;

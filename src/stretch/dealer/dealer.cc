@@ -4,10 +4,11 @@
 
 #include <algorithm>
 
+#include "search/proof/attempt.h"
+
 namespace ringcheck::stretch {
 namespace {
 
-constexpr uint32_t kMostFailedChecks = 3;
 constexpr uint64_t kReportsPerStretchTime = 4'000;  // The most that idle members send, all together.
 constexpr uint64_t kCalmBeats = 11;  // It sits out 12 s, which may begin a beat after the last report.
 
@@ -145,7 +146,7 @@ void Dealer::suffer(const Setback& setback, MemberId from) {
     course_ = Course::kNeedsLevels;
     return;
   }
-  if (setback.kind == Setback::kFailedCheck && ++history_.failed_checks > kMostFailedChecks) {
+  if (setback.kind == Setback::kFailedCheck && ++history_.failed_checks > search::kMostFailedChecks) {
     return end(
         outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound));
   }

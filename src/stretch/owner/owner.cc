@@ -1,10 +1,9 @@
 #include "stretch/owner/owner.h"
 
-#include <new>
 #include <type_traits>
 #include <utility>
 
-#include "base/failed_check.h"
+#include "search/proof/attempt.h"
 
 namespace ringcheck::stretch {
 namespace {
@@ -31,18 +30,11 @@ void Owner::greet(const Hello& hello) {
 
 void Owner::attempt(const auto& act) {
   if (setback_) return;
-  try {
-    act();
-  } catch (const Setback& setback) {
-    give_up(setback);
-  } catch (const FailedCheck& error) {
-    give_up({Setback::kFailedCheck, error.what()});
-    is_to_blame_ = true;
-  } catch (const ScratchError& error) {
-    give_up({Setback::kNoRoom, error.what()});
-  } catch (const std::bad_alloc&) {
-    give_up({Setback::kNoRoom, "a member's stretches outgrew its memory"});
-  }
+  const std::optional<search::Mishap> mishap =
+      search::attempt(act, "a member's stretches outgrew its memory");
+  if (!mishap) return;
+  give_up(mishap->setback);
+  is_to_blame_ = mishap->is_of_machine;
 }
 
 void Owner::give_up(Setback setback) {
