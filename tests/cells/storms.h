@@ -47,8 +47,16 @@ inline void strike(TestGroup& group) {
   group.assign();
 }
 
-// Some disks are damaged, gone, or listed only to be read.
+inline bool has_an_image(MemoryDisk& disk) {
+  return std::ranges::any_of(disk.list(), [](const std::string& name) { return name.starts_with("image"); });
+}
+
+// Mostly after a checkpoint has begun. Some disks are damaged, gone, or listed only to be read.
 inline void cut_the_power(TestGroup& group) {
+  const uint64_t end_us = group.now_us + (group.random() % 4 == 0 ? 0 : 300'000);
+  group.run_until(
+      [&] { return group.now_us >= end_us || has_an_image(group.disk(group.assignment.leader)); });
+  group.run_for(group.random() % 10'000);
   for (const auto& disk : cut_power(group)) {
     const uint64_t fate = group.random() % 12;
     if (fate == 0) disk->damage(group.random);
