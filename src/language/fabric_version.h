@@ -68,6 +68,8 @@ struct OldRules {
   bool death_ends_service = false;       // A dead adapter accepts nothing, and loses all at once or never.
   bool giving_up_drops_results = false;  // None lands after a time-out, a refusal or an `ACCESS`.
   bool errors_end_reads = false;         // A responder forgets an accepted read as its requester fails.
+  bool old_writes_split_atomics =
+      false;  // After a fresh reset, an update holds up none of its own connection.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -90,7 +92,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.processes_never_idle = old.half_resets_help = old.loans_ignore_buffers = version <= 5;
   old.death_stops_requests = old.resets_start_low = old.ends_are_sure = version <= 5;
   old.infers_intent = old.death_ends_service = version <= 6;
-  old.giving_up_drops_results = old.errors_end_reads = version <= 6;
+  old.giving_up_drops_results = old.errors_end_reads = old.old_writes_split_atomics = version <= 6;
   return old;
 }
 

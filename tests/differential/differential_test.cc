@@ -229,7 +229,7 @@ TEST_P(RandomVariants, EnginesAgreeOnFailedRequests) {
 }
 
 TEST_P(RandomVariants, EnginesAgreeOnLateRuns) {
-  const Variant variant = random_late_run(GetParam());
+  const Variant variant = random_late_run(3 * GetParam());
   EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "") << variant.files[0].text;
 }
 

@@ -58,15 +58,6 @@ def test_a_hang_that_rests_on_order_beside_a_heartbeat_is_stuck(tmp_path):
     expect(check(tmp_path, text, "--max-states=5000")["verdict"], right="violation", known="incomplete")
 
 
-@known_bug("050-12-fresh-connection-keeps-order")
-def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
-    text = """fabric { reuse = fresh; } host tx { mem old: 0..5; } host rx { mem x: 0..5; } qp q: tx <-> rx;
-        process sender on tx { fetch_add(q, rx.x, 1, old); write(q, rx.x, 4); }
-        process owner on rx { %s(q); if (x == 4) { assert(x != 1); } }"""
-    assert check(tmp_path, text % "close")["verdict"] == "safe"
-    expect(check(tmp_path, text % "reset")["verdict"], right="safe", known="violation")
-
-
 @known_bug("050-new-heartbeat-makes-minimal-slow")
 def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
     text = """fabric { } host a { } host b { mem beat: mod 2; mem x: 0..8; } qp side: a <-> b; qp q: a <-> b;

@@ -287,6 +287,19 @@ FailureTheme theme_of_orphans() {
           {"close(q);", "close(q); send(side, 0);", "note(poll(q));", "await (failed(q));", "reset(q);"}};
 }
 
+// An atomic runs after its responder's reset, among the words of two connections.
+FailureTheme theme_of_parted_atomics() {
+  return {{"reuse = fresh;", "reuse = fresh;", "reuse = fresh; placement = any;"},
+          {"fetch_add(q, b.x, 1, sink); write(q, b.x, 3);",
+           "write(q, b.y, 2); compare_swap(q, b.x, 1, 0, buf[0]);",
+           "fetch_add(q, b.x, 1, buf[1]); write(q, b.m[0], {2, 3}, imm = 1);"},
+          {"write(q, b.x, 0);", "read(q, b.x, buf[0]);", "fetch_add(q, b.x, 1, sink);"},
+          {"reset(q); note(x); note(x);", "reset(q); settle(q); note(x); note(y);"},
+          "",
+          {""},
+          {"reset(q);", "note(poll(q));"}};
+}
+
 std::string some(Dice& dice, const Texts& among, int least, int most) {
   std::string text;
   for (int count = among.empty() ? 0 : dice.between(least, most); count > 0; --count) {
@@ -344,10 +357,11 @@ Variant random_failure(uint64_t seed) { return variant_on(failure_theme_of(seed)
 
 Variant random_late_run(uint64_t seed) {
   const FailureTheme of_results = failure_theme_of(1);
-  const uint64_t kind = seed % 9;
+  const uint64_t kind = seed % 10;
   return variant_on(kind < 5   ? theme_of_deaths(kind)
                     : kind < 7 ? theme_of_late_results(of_results.posts, of_results.looks, kind == 6)
-                               : theme_of_orphans(),
+                    : kind < 9 ? theme_of_orphans()
+                               : theme_of_parted_atomics(),
                     seed);
 }
 

@@ -1,7 +1,7 @@
 // Atomics under `atomics = any`. Accepting one sets it aside, so that it holds up nothing. Running it puts
 // its update ahead of all that its connection has in the placement queue, which is why it does not matter
-// what was accepted meanwhile. One that has outlived its connection has kEndsConnection, and so has its
-// update.
+// what was accepted meanwhile. One that has outlived its connection has kEndsConnection, and in kPlaces where
+// the items of that connection end. If none is left, its update is a connection by itself.
 #include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
@@ -45,13 +45,15 @@ void DirectionCode::execute(Value index) {
   const Value items = placing();
   const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
   const Value parted = atomics.get(code_, index, Part::kEndsConnection);
-  const Value at = plan_.mixes_connections ? select(parted, 0, first_of_connection(items)) : 0;
+  const Value own_end = atomics.get(code_, index, Part::kPlaces);
+  const Value at =
+      plan_.mixes_connections ? first_of_connection(select(parted, own_end - (own_end != 0), items)) : 0;
   state_.items.insert(code_, at, atomic_at(code_, atomics, index, Part::kLast, 1));
   atomics.remove(code_, index);
   state_.abandoned.add(code_, 0 - (index < abandoned()));
   const Value old = run_item(at);
   const Value updates = placing() - items;
-  code_.when(updates && parted, [&] { state_.items.set(code_, at, Part::kEndsConnection, 1); });
+  code_.when(updates && parted && !own_end, [&] { state_.items.set(code_, at, Part::kEndsConnection, 1); });
   const auto with_update = [&](Value ahead, Value must_wait) {
     return select(updates && (must_wait || ahead > at), select(ahead > at, ahead, at) + 1, ahead);
   };
@@ -74,6 +76,7 @@ void DirectionCode::execute(Value index) {
   code_.for_range(0, unexecuted(), [&](Value other) {
     const Value must_wait = !parted && !atomics.get(code_, other, Part::kEndsConnection);
     atomics.set(code_, other, Part::kAhead, with_update(atomics.get(code_, other, Part::kAhead), must_wait));
+    atomics.set(code_, other, Part::kPlaces, with_update(atomics.get(code_, other, Part::kPlaces), 0));
   });
   for (const auto& [thread, waiting] : state_.settles) {
     const Column& awaited = state_.settle_atomics.at(thread);

@@ -117,9 +117,14 @@ void DirectionCode::responder_resets() {
   state_.orphans.set(code_, 0);
   if (plan_.mixes_connections) {
     close_last_request();
+    const Value own_end = select(first_of_connection(placing()) < placing(), placing(), 0);
     code_.when(placing() != 0, [&] { state_.items.set(code_, placing() - 1, Part::kEndsConnection, 1); });
-    code_.for_range(0, unexecuted(),
-                    [&](Value index) { state_.unexecuted.set(code_, index, Part::kEndsConnection, 1); });
+    code_.for_range(0, unexecuted(), [&](Value index) {
+      code_.when(!state_.unexecuted.get(code_, index, Part::kEndsConnection), [&] {
+        state_.unexecuted.set(code_, index, Part::kEndsConnection, 1);
+        state_.unexecuted.set(code_, index, Part::kPlaces, own_end);
+      });
+    });
     disown_unflushed(codegen_, end_);
   }
   if (!queue_pair_.reuses) {

@@ -267,9 +267,11 @@ void DirectionCode::remove_item(Value index) {
                       piece(each, Part::kAhead) - (index < piece(each, Part::kAhead)));
   });
   code_.for_range(0, unexecuted(), [&](Value atomic) {
-    const Value ahead = state_.unexecuted.get(code_, atomic, Part::kAhead);
-    state_.unexecuted.set(code_, atomic, Part::kAhead,
-                          select(leads && ahead == index + 1, 0, ahead - (index < ahead)));
+    for (const Part part : {Part::kAhead, Part::kPlaces}) {
+      const Value count = state_.unexecuted.get(code_, atomic, part);
+      state_.unexecuted.set(code_, atomic, part,
+                            select(leads && count == index + 1, 0, count - (index < count)));
+    }
   });
   if (state_.item_kinds.has(Item::kProbe)) {
     code_.for_range(0, state_.accepted.get(code_), [&](Value request) {

@@ -223,6 +223,7 @@ void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, Directi
   layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
   layout.unexecuted.range(Part::kStale) = Range(0, resets || abandons ? 1 : 0);
   layout.unexecuted.range(Part::kEndsConnection) = layout.items.range(Part::kEndsConnection);
+  layout.unexecuted.range(Part::kPlaces) = Range(0, plan.directions[end].mixes_connections ? placeable : 0);
   layout.unexecuted.lay_out(most, packer, component);
   place_counter(layout.abandoned, abandons ? most : 0, packer, component);
 }

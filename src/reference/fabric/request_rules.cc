@@ -345,6 +345,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
   const Packet packet = sender.unexecuted[index].packet;
   const int64_t awaited = sender.unexecuted[index].awaited;
   const bool parted = sender.unexecuted[index].parted;
+  const uint32_t own_end = sender.unexecuted[index].own_end;
   const auto is_live = [](const Unexecuted& atomic) { return !atomic.stale; };
   const int64_t live =
       sender.unexecuted[index].stale
@@ -353,12 +354,12 @@ void execute(Move& move, EndId requester, uint32_t index) {
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
   sender.abandoned -= index < sender.abandoned ? 1 : 0;
   const size_t items = responder.placement.size();
-  const uint32_t item = parted ? 0 : first_of_connection(responder.placement, items);
+  const uint32_t item = first_of_connection(responder.placement, parted ? std::max(own_end, 1U) - 1 : items);
   const int64_t old = run_atomic(move, packet, peer_of(requester), item);
   const bool updates = responder.placement.size() != items;
   if (updates) {
     responder.placement[item].awaited = awaited;
-    responder.placement[item].ends_connection = parted;
+    responder.placement[item].ends_connection = parted && own_end == 0;
   }
   const auto count_update = [&](uint32_t& ahead, bool must_wait) {
     if (updates && (must_wait || ahead > item)) ahead = std::max(ahead, item) + 1;
@@ -373,6 +374,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
   }
   for (Unexecuted& atomic : sender.unexecuted) {
     count_update(atomic.ahead, !parted && !atomic.parted);
+    count_update(atomic.own_end, false);
   }
   for (ThreadState& thread : move.state.threads) {
     if (thread.settle_end == peer_of(requester)) {
@@ -440,7 +442,9 @@ void place(Move& move, EndId end, uint32_t item) {
   const Pending pending = responder.placement[item];
   const bool is_earlier = item < first_of_connection(responder.placement, responder.placement.size());
   for (Unexecuted& atomic : move.state.ends[peer_of(end)].unexecuted) {
-    if (atomic.ahead == item + 1 && first_of_connection(responder.placement, item) == item) atomic.ahead = 0;
+    for (uint32_t* count : {&atomic.ahead, &atomic.own_end}) {
+      if (*count == item + 1 && first_of_connection(responder.placement, item) == item) *count = 0;
+    }
   }
   responder.placement.erase(responder.placement.begin() + item);
   if (item > 0) responder.placement[item - 1].ends_connection |= pending.ends_connection;
@@ -488,6 +492,7 @@ void note_departure(State& state, EndId end, uint32_t item) {
   }
   for (Unexecuted& atomic : state.ends[peer_of(end)].unexecuted) {
     atomic.ahead -= item < atomic.ahead ? 1 : 0;
+    atomic.own_end -= item < atomic.own_end ? 1 : 0;
   }
   for (ThreadState& thread : state.threads) {
     thread.settle_ahead -= thread.settle_end == end && item < thread.settle_ahead ? 1 : 0;

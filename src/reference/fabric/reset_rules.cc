@@ -125,8 +125,12 @@ void reset_responder(Move& move, EndId id) {
   if (!move.program.queue_pair_of(id).reuses) {
     if (!move.program.old.connections_keep_order && !move.program.queue_pair_of(id).has_pieces()) {
       close_last_request(end.placement);
-      if (!end.placement.empty()) end.placement.back().ends_connection = true;
-      for (Unexecuted& atomic : peer.unexecuted) atomic.parted = true;
+      const bool has_items =
+          !end.placement.empty() && !std::exchange(end.placement.back().ends_connection, true);
+      for (Unexecuted& atomic : peer.unexecuted) {
+        if (!std::exchange(atomic.parted, true) && has_items && !move.program.old.old_writes_split_atomics)
+          atomic.own_end = end.placement.size();
+      }
       disown_unflushed(move, peer_of(id));
     }
     return peer.stale.clear();

@@ -101,10 +101,11 @@ struct Pending {
 // An atomic that was accepted under `atomics = any`, and has yet to run.
 struct Unexecuted {
   Packet packet;
-  bool stale = false;   // No request gets its result.
-  uint32_t ahead = 0;   // It waits for this many items of the placement queue.
-  int64_t awaited = 0;  // The Thread::revoke_bit of each `revoke` that waits for it.
-  bool parted = false;  // Its responder has since reset to a fresh connection.
+  bool stale = false;    // No request gets its result.
+  uint32_t ahead = 0;    // It waits for this many items of the placement queue.
+  int64_t awaited = 0;   // The Thread::revoke_bit of each `revoke` that waits for it.
+  bool parted = false;   // Its responder has since reset to a fresh connection.
+  uint32_t own_end = 0;  // Then the items of its own connection end here. 0 if none is left.
   bool operator==(const Unexecuted&) const = default;
 };
 

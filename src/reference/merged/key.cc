@@ -195,8 +195,8 @@ class KeyWriter {
       add_untransmitted(end, items);
     }
     put(end.unexecuted.size());
-    for (const auto& [atomic, stale, ahead, awaited, parted] : end.unexecuted) {
-      put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead, awaited, parted);
+    for (const auto& [atomic, stale, ahead, awaited, parted, own_end] : end.unexecuted) {
+      put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead, awaited, parted, own_end);
     }
     if (!items.empty()) {
       items.back().last = true;  // Nothing more of its request can come.
