@@ -5,6 +5,8 @@ fetched or landed afterwards. A refusal also cleared all that was in flight. Tes
 false `safe`, on x86 and RC: [completions](bugs/verdicts-error-completions-at-once.md),
 [local words](bugs/verdicts-adapter-outlives-close.md) and [refusals](bugs/verdicts-refused-send-arrives.md).
 
+Fabric 7 has [more such runs](late-runs.md).
+
 ## What the sources say
 
 No adapter was tried. The sources are rdma-core at d9e66c23, and Linux's rxe driver (`drivers/infiniband/sw/rxe`) at the commits given.

@@ -1,6 +1,6 @@
 # A fresh connection stayed behind the old one's writes
 
-State: partly fixed; the rest: open
+State: fixed
 
 Found by a tester with protocols from the field (a model). A ring that reconnects with no `settle` was `safe` if written with `reset`, and broken if written with a second queue pair.
 
@@ -26,4 +26,4 @@ That allows one run too many: a later write of the old connection can fall withi
 
 **Its tests.** `atomics-of-two-connections-keep-no-order.ring`, which demands the same verdicts of a reset and of a second queue pair, and `ranged-flush-passes-the-old-connection.ring`. Six of their cases were `safe`.
 
-**Left.** That one run too many gives a false violation. `test_no_write_falls_within_an_atomic_of_its_own_old_connection` is expected to fail.
+**Third fix.** That one run too many gave a false violation. No item needs a number after all: the atomic notes where its connection's items end, and its update goes to their head. The test is `old-connection-keeps-its-atomic-whole.ring`.

@@ -1,6 +1,6 @@
 # A ring of reads that never lapped had no caveat
 
-State: partly fixed; the rest: open
+State: fixed
 
 Found by a tester who modelled protocols from the field (a model). It freed a slot before reading it, and was `safe` with fewer messages than slots.
 
@@ -20,5 +20,9 @@ A reader that delivers once for a whole run of laps now gets the caveat though i
 **The rest.** A reader that loaded such a mark while it scanned the slots, and then delivered from another, was taken to have used the mark. Now the readers must also have delivered, or made progress, more often than they have taken slots.
 A slot is a row of the array, or what one `read` takes, unless that is the whole array. We did not follow each value to its `deliver`, since a step hides its assignments.
 
-Slots of several words in a flat array, which are read word by word or all at once, need as many laps as they have words before the caveat goes. That errs on the safe side. The other way, the count is no help to a scanning reader that delivers several messages from one slot. `test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages` is expected to fail.
+Slots of several words in a flat array, which are read word by word or all at once, need as many laps as they have words before the caveat goes. That errs on the safe side. The other way, the count is no help to a scanning reader that delivers several messages from one slot.
 The 16 examples and benchmarks with a `read` give the same caveats as before, also with 2 and 3 messages in 2 slots. The test is `test_a_slot_whose_mark_a_reader_scans_is_not_reused`.
+
+**Marks.** The first random run now learns which values are marks: those that are all that some statement stores in a field, while another store to the array varies. A mark fills nothing.
+That showed that a `read` took only what was filled before its post, which the marks had hidden; it now also takes what it has sampled. A mark that varies still rests on the count.
+The test is `test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages`.

@@ -1,6 +1,6 @@
 # A dead adapter stopped at once
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 Found by a reading of "What the model assumes" (a model). A ring that took `failed` as leave to reuse a buffer was `safe` beside `nic_failures`.
 
@@ -32,14 +32,13 @@ It costs states only with `nic_failures`. `cursor-rewind` keeps its verdicts wit
 | the night's, `SLOTS=6 MESSAGES=24` | 4,000,121 | 7,938,862 |
 | the night's, `SLOTS=8 WINDOW=4 MESSAGES=24` | 13,037,470 | 29,881,928 |
 
-**What is left.** The same source allows these, and the model does not:
+**A third fix**, in fabric 7: a dead adapter [serves, places only some, and works on `srd` and `ud`](../late-runs.md), and a result lands until the completion of a time-out.
 
-- A dead adapter accepts a new packet, or places some of what it has accepted and loses the rest.
-- A request that never gets a completion uses its words. So can one after its completion for a kernel client, since `mlx5_ib_poll_sw_comp` makes those up.
-- A dead adapter's requests go on, on `srd` or `ud`.
+**What is left.** The same source lets a dead adapter accept after a `close`, and use a request's words with no completion to come, or after one that `mlx5_ib_poll_sw_comp` has made up.
+No verb waits for the end of that, so with those runs every ring that reuses memory after a death would be a violation, with no mend. `Assumes` names them.
 
 **Cost of the first fix.** Not measured. The `expect` lines of `cursor-rewind` and `nccl-port-failover` keep their verdicts.
 
 **What failed.** An unsignaled request that succeeded on a silent end left a count in the fast engine's state that the reference had dropped. Three of 240 random variants showed it.
 
-**Tests.** `tests/litmus/dead-adapter-finishes-its-requests.ring`, of which four cases were `safe`, and `Grounds` in `tests/report/grounds_test.cc`. `dead-adapter-still-places.ring` has four more. `test_a_dead_adapter_can_place_one_write_and_lose_the_next` is expected to fail.
+**Tests.** `tests/litmus/dead-adapter-finishes-its-requests.ring`, of which four cases were `safe`, and `Grounds` in `tests/report/grounds_test.cc`. `dead-adapter-still-places.ring` has four more. The third fix has `dead-adapter-still-accepts`, `dead-adapter-places-only-some`, `dead-adapter-works-on-srd-and-ud` and `result-lands-after-a-time-out`.

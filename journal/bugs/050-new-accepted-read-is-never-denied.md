@@ -1,6 +1,6 @@
 # A requester's error made its responder forget an accepted read
 
-State: tried and failed
+State: fixed
 
 Suspected by a tester of 0.5.0, and shown by a tester of the rules (both models). An owner saw a flag that had passed a read, revoked the region, and asserted that its end had not failed. That was `safe` once the requester had timed out, closed or crashed.
 
@@ -10,7 +10,7 @@ Suspected by a tester of 0.5.0, and shown by a tester of the rules (both models)
 That found the three violations, but [removed other runs](050-new-recalled-read-blocks-later-writes.md), and showed a read as accepted twice. It was undone.
 The wrong guess was that such a packet can always be accepted again: after a `revoke` it cannot.
 
-**What is left.** All of it; `Assumes` names it. A requester's reset, a read that is accepted only after the error, and a copy of a sampled read have the same gap.
-Not tried: the responder keeps its own list of reads, apart from the packets in flight.
+**Fix.** The responder keeps such reads as [orphans](../late-runs.md#orphans), apart from the packets in flight. That covers a reset, a crash, and a read that is accepted only after the error.
+No read is denied once it is sampled, as a retransmitted copy could be. `Assumes` names that.
 
-**Test.** `test_an_accepted_read_can_be_denied_whatever_its_requester_does` is expected to fail.
+**Test.** `tests/litmus/accepted-read-outlives-its-request.ring`, of which four cases were `safe`.

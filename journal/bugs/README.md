@@ -45,7 +45,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | yes |
 | [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | yes |
 | [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | yes |
-| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed; the rest: open | not its last fix |
+| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | fixed | not yet |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
@@ -63,7 +63,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | yes |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
 | [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | yes |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | yes, and found a cost |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | fixed | not yet |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
@@ -166,7 +166,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | fixed | not its last fix |
-| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: open | yes |
+| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: no fix possible | not yet |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes, and found a gap |
@@ -243,7 +243,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
 | [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
 | [new](050-new-two-more-untrue-sentences.md) | Two more opening sentences of traces were untrue | fixed | not yet |
-| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | tried and failed |  |
+| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | fixed | not yet |
 | [new](050-new-no-dashboard-after-a-founding.md) | A cluster that was founded or restored had no dashboard | fixed | not yet |
 | [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |

@@ -1,0 +1,55 @@
+# Runs that outlast an error
+
+Fabric 6 left out three kinds of run, and named them under `Assumes`. A ring that only they broke was `safe`: [dead adapters and late results](bugs/050-k6-runs-that-the-model-lacks.md),
+and [the denial of an accepted read](bugs/050-new-accepted-read-is-never-denied.md). Fabric 7 has them. The risk was the other error: to accuse every failover of what no adapter does.
+
+## What the sources say
+
+All are Linux drivers, read in excerpts. No adapter was tried. A search found no text of the InfiniBand specification, and nothing on how EFA dies.
+
+| claim | source | rule |
+|---|---|---|
+| A dead adapter accepts new packets. | `mlx5_enter_error_state` sets a flag, ends the firmware commands and tells its clients. The reset is a later call, `mlx5_error_sw_reset`. | It serves until its end is closed or reset. |
+| It does so after a `close` too. | `mlx5_internal_err_ret_value` then answers `DESTROY_QP` and `DESTROY_MKEY` with success, and does not ask the device. | **Left out**, and under `Assumes`. With it, no ring could reuse a slot after a death: only the driver's reset ends the accepts, and no verb waits for that. |
+| It places some of what it has accepted. | The same: the reset comes at any moment. | One later step loses the rest. It is final, since PCIe keeps a queue pair's writes in order: no flag lands behind lost data. |
+| It works on `srd` and `ud`. | `ud` shares mlx5's path. For `srd` there is no source either way. | As after a `close`. |
+| A result lands after a time-out. | ibv_post_send(3) gives a buffer back only with its completion. rxe, hfi1 and qib [land nothing after the completion of the time-out](failed-requests.md#a-second-reading). | It lands until that completion, so `failed` gives no buffer back. |
+| An accepted read is denied whatever its requester does. | rxe's `read_reply` calls `rxe_recheck_mr` for each later packet of a reply. | The responder keeps it as an *orphan*. |
+
+## A death in two steps
+
+| option | outcome |
+|---|---|
+| More ways to die, one for each count of items that stay. | Not built. It gives no new accepts, and the counts depend on an order that `srd` sorts away. |
+| `failed` turns true early, and the old death follows. | Not built. It is one flag, but a ring that learns of the death from a completion would still be `safe`. |
+| The death fails only the requester's half of each end. A second, free fault is the old loss. | Kept. Between the two, the responder is like one behind a failed link, which every reduction already knew. |
+
+We expected this to double the states again, as the last rule for deaths did. It made them fewer. A death no longer cuts off any accept or placing, so it pulls none, and the stop is a step only when it loses something.
+The ways that lost or kept everything at once are gone, but for old traces.
+
+| variant | states before | after |
+|---|---|---|
+| the example `cursor-rewind`, `ADAPTER_FAILURES=1 MESSAGES=3` | 46,441 | 39,035 |
+| the same, `SLOTS=3 MESSAGES=5` | 388,522 | 299,393 |
+| the wide night's, `ADAPTER_FAILURES=1 SLOTS=4 MESSAGES=24` | 1,223,092 | 794,463 |
+| `faa-revoke`, 4 slots, window 2, 12 messages | 53,119 | 53,119 |
+| `failback-arm`, `reconnect` and `rendezvous`, as they stand | 1,133, 4,113 and 143 | the same |
+
+These are the states of `check` on one thread, with all three rules.
+
+A first version let a dead adapter stop at an end that had been reset, with nothing to lose. That made `failed` true again by itself, and broke `dead-adapter-cannot-be-reset`, which no source asks for.
+
+## Results
+
+To let every result land until its own completion [breaks `faa-revoke`](failed-requests.md#the-wrong-guess), by a run that no driver has. So the first error completion ends them all.
+The window shows only to a thread that learns of the error another way. A peer that times out for free and then tells of it could as well have paid for the first time-out. So a direction gets late errors for this only beside `failed`, `drained` or a reset, and most rings pay nothing.
+
+## Orphans
+
+[Putting the read back in flight](bugs/050-new-recalled-read-blocks-later-writes.md) had failed, since it blocked the packets behind it. So would a mark at the tail, for a failed request that still sends.
+An orphan has no effect but its denial, so the responder keeps only the set of their regions, or one value once a key is wrong. The set is cleared by the step in which late packets vanish, so `drained` and `quiet()` wait for it, and it needs no event of its own.
+An accept before the error and one after it leave the same set, so no pull changed. The set exists only where the responder posts, or tests `failed` or `drained`.
+
+## What the comparisons found
+
+`scripts/compare --late-runs` aims at these rules. Two of its first 288 variants showed that a new rule for dead values depended on the order of the ends, so that the engines counted differently. It now has a pass of its own.
