@@ -23,6 +23,6 @@ A slot is a row of the array, or what one `read` takes, unless that is the whole
 Slots of several words in a flat array, which are read word by word or all at once, need as many laps as they have words before the caveat goes. That errs on the safe side. The other way, the count is no help to a scanning reader that delivers several messages from one slot.
 The 16 examples and benchmarks with a `read` give the same caveats as before, also with 2 and 3 messages in 2 slots. The test is `test_a_slot_whose_mark_a_reader_scans_is_not_reused`.
 
-**Marks.** The first random run now learns which values are marks: those that are all that some statement stores in a field, while another store to the array varies. A mark fills nothing.
-That showed that a `read` took only what was filled before its post, which the marks had hidden; it now also takes what it has sampled. A mark that varies still rests on the count.
+**Marks.** A first fix (45f26461) learned from a run which values were constant marks. It missed a mark that varies, such as the next lap's sequence number. Now both fills of a word must be by one statement, which needs no learning.
+That showed that a `read` took only what was filled before its post, which the marks had hidden; it now also takes what it has sampled. Two producers with code of their own need a lap each, which errs on the safe side.
 The test is `test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages`.

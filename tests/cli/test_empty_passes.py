@@ -180,17 +180,17 @@ def test_a_slot_whose_mark_a_reader_scans_is_not_reused(check, slot, fill, free,
 
 
 def test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages(check):
-    text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy[2]: 0..3; }
+    text = """fabric { } host tx { mem slot[2]: 0..4; } host rx { mem copy[2]: 0..4; }
         qp q: tx <-> rx; stream s: 4;
-        process p on tx { for (n in 1..2) { slot[n - 1] = n; send(q, 0); recv(q); slot[n - 1] = %d; } }
+        process p on tx { for (n in 1..2) { slot[n - 1] = n; send(q, 0); recv(q); slot[n - 1] = %s; } }
         process c on rx {
           for (n in 1..2) {
             recv(q); read(q, tx.slot[0], copy[0], words = 2); poll(q);
-            var got: 0..3 = copy[0] == n ? copy[0] : copy[1];
+            var got: 0..4 = copy[0] == n ? copy[0] : copy[1];
             deliver(s, 2 * got - 1); deliver(s, 2 * got); send(q, 0); poll(q);
           }
         }"""
-    for free in (0, 3):
+    for free in ("0", "3", "n + 2"):
         assert "was reused" in check(text % free)
 
 

@@ -2,10 +2,11 @@
 // reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
 // is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
 // packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
-// one of its fields is filled and taken twice. To fill is to change to a value other than the first or a
-// mark. A verb takes a word when it is posted. But a `read` may only be polling, so if a thread that makes
-// progress loads where it lands, it takes the word once that is used. Such a thread may scan slots whose mark
-// varies, so the readers must also have made progress more often than they have taken slots.
+// one of its fields is filled and taken twice. To fill is to change to a value other than the first. Both
+// fills must be by one statement, since another may only mark the slot as free; those with a fixed index
+// count as one. A verb takes a word when it is posted. But a `read` may only be polling, so if a thread that
+// makes progress loads where it lands, it takes the word once that is used. Such a thread may scan slots, so
+// the readers must also have made progress more often than they have taken slots.
 #include "reference/checker/reuse.h"
 
 #include <array>
@@ -51,42 +52,19 @@ uint32_t words_of_slot(const Array& array, const Post& read) {
   return std::max(array.shape.size() > 1 ? array.shape.back() : 1, read.words < array.size ? read.words : 1);
 }
 
-// A word that is no record is one field.
-std::vector<int64_t> fields_of(const Program& program, const Array& array, int64_t word) {
-  if (array.type.notation == kNone || program.notations[array.type.notation].fields.empty()) return {word};
-  std::vector<int64_t> fields;
+// A bit for each. A word that is no record is one field.
+uint64_t filled_fields(const Program& program, const Array& array, int64_t old, int64_t value) {
+  int64_t initial = array.initial;
+  if (array.type.notation == kNone || program.notations[array.type.notation].fields.empty())
+    return value != old && value != initial ? 1 : 0;
+  uint64_t filled = 0;
   for (const auto& [name, type] : program.notations[array.type.notation].fields) {
     const int64_t values = type.high - type.low + 1;
-    fields.push_back(word % values);
-    word /= values;
+    filled = 2 * filled + (value % values != old % values && value % values != initial % values ? 1 : 0);
+    for (int64_t* record : {&initial, &old, &value}) *record /= values;
   }
-  return fields;
+  return filled;
 }
-
-// The values that say something of a slot, and are no message: each is all that some statement ever stores
-// in its field, while another store to the array does vary.
-class SlotMarks {
- public:
-  void note(const Instruction& store, const std::vector<int64_t>& fields) {
-    std::vector<std::optional<int64_t>>& seen =
-        stored_[store.word.array].try_emplace(&store, fields.begin(), fields.end()).first->second;
-    for (size_t field = 0; field < fields.size(); ++field) {
-      if (seen[field] == fields[field]) continue;
-      seen[field].reset();
-      varying_.insert(store.word.array);
-    }
-  }
-
-  bool has(uint32_t array, size_t field, int64_t value) const {
-    return varying_.contains(array) && std::ranges::any_of(stored_.at(array), [&](const auto& store) {
-             return store.second[field] == value;
-           });
-  }
-
- private:
-  std::map<uint32_t, std::map<const Instruction*, std::vector<std::optional<int64_t>>>> stored_;
-  std::set<uint32_t> varying_;
-};
 
 struct WitnessedStep final : Observer {
   void reached(uint32_t /*point*/) override { ++statements; }
@@ -121,7 +99,6 @@ class ReuseWitness {
  private:
   enum class Word : uint8_t { kUnwritten, kWritten, kUsed, kRewritten };
   struct Fields {
-    bool was_filled = false;
     uint64_t filled = 0;  // Since a verb was last posted for the word.
     uint64_t posted = 0;  // Since it was last taken.
     uint64_t taken = 0;
@@ -140,10 +117,10 @@ class ReuseWitness {
   void walk(bool with_faults, bool slow_writes) {
     words_.assign(program_.words, Word::kUnwritten);
     fields_.assign(program_.words, {});
+    storers_.clear();
     loaded_.assign(program_.threads.size(), {});
     source_at_.clear();
     readers_.clear();
-    ++runs_;
     loaded_sources_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
@@ -168,10 +145,14 @@ class ReuseWitness {
   bool take(State& state, Step step) {
     const bool delivers =
         step.kind == StepKind::kThread && fabric_.instruction(state, step.actor).code == Code::kDeliver;
-    if (step.kind == StepKind::kThread) {
+    const Instruction* at =
+        step.kind == StepKind::kThread ? &fabric_.instruction(state, step.actor) : nullptr;
+    if (at != nullptr) {
+      if (at->code == Code::kStore && sources_.contains(at->word.array))
+        storers_[{fabric_.address(state, step.actor, at->word),
+                  fabric_.operand(state, step.actor, at->value)}] = at;
       note_load(state, step.actor);
       note_post(state, step.actor);
-      note_statement(state, step.actor);
     }
     WitnessedStep effects;
     const Outcome outcome = fabric_.apply(state, step, &effects);
@@ -181,7 +162,8 @@ class ReuseWitness {
       if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore) {
         note_write(write.address, old != write.value);
       } else {
-        note_store(write.address, old, write.value);
+        note_store(write.address, old, write.value,
+                   at != nullptr ? at : storers_[{write.address, write.value}]);
       }
     }
     if (step.kind == StepKind::kThread && outcome.progress) {
@@ -198,9 +180,7 @@ class ReuseWitness {
     loaded_[thread][address] = words_[address];
     if (!source_at_.contains(address)) return;
     const uint32_t source = loaded_sources_[thread][address] = source_at_.at(address);
-    // The word may have been filled between the post and the sample.
-    if (memory_[address] == memory_[source])
-      fields_[source].posted |= std::exchange(fields_[source].filled, 0);
+    if (memory_[address] == memory_[source]) note_posted(source);  // It may have been filled since the post.
   }
 
   void note_progress(uint32_t thread) {
@@ -212,7 +192,7 @@ class ReuseWitness {
       const uint32_t array = fabric_.array_of(source);
       Readers& readers = readers_[array];
       readers.threads.insert(thread);
-      if (fields_[source].posted != 0)
+      if (std::ranges::any_of(fields_[source], [](const auto& fill) { return fill.second.posted != 0; }))
         readers.slots.insert((source - program_.arrays[array].first) / readers.slot_words);
       readers.took_twice |= takes_again(source);
     }
@@ -249,8 +229,7 @@ class ReuseWitness {
       slot_words = std::max(slot_words, words_of_slot(program_.arrays[source->array], at.post));
     }
     for (uint32_t word = 0; word < at.post.words; ++word) {
-      Fields& fields = fields_[first + word];
-      fields.posted |= std::exchange(fields.filled, 0);
+      note_posted(first + word);
       if (awaits_use) {
         source_at_[fabric_.address(state, thread, at.post.local) + word] = first + word;
       } else if (takes_again(first + word)) {
@@ -259,42 +238,30 @@ class ReuseWitness {
     }
   }
 
+  void note_posted(uint32_t address) {
+    for (auto& [statement, fields] : fields_[address]) fields.posted |= std::exchange(fields.filled, 0);
+  }
+
   bool takes_again(uint32_t address) {
-    Fields& fields = fields_[address];
-    const bool is_again = (fields.posted & fields.taken) != 0;
-    fields.taken |= std::exchange(fields.posted, 0);
+    bool is_again = false;
+    for (auto& [statement, fields] : fields_[address]) {
+      is_again |= (fields.posted & fields.taken) != 0;
+      fields.taken |= std::exchange(fields.posted, 0);
+    }
     return is_again;
   }
 
-  void note_statement(const State& state, uint32_t thread) {
-    const Instruction& at = fabric_.instruction(state, thread);
-    if (at.code == Code::kStore && sources_.contains(at.word.array))
-      marks_.note(
-          at, fields_of(program_, program_.arrays[at.word.array], fabric_.operand(state, thread, at.value)));
-  }
-
-  // A bit for each.
-  uint64_t filled_fields(uint32_t id, int64_t old, int64_t value) const {
-    const Array& array = program_.arrays[id];
-    const std::vector<int64_t> first = fields_of(program_, array, array.initial);
-    const std::vector<int64_t> before = fields_of(program_, array, old);
-    uint64_t filled = 0;
-    for (size_t field = 0; const int64_t now : fields_of(program_, array, value)) {
-      filled =
-          2 * filled + (now != before[field] && now != first[field] && !marks_.has(id, field, now) ? 1 : 0);
-      ++field;
-    }
-    return filled;
-  }
-
-  void note_store(uint32_t address, int64_t old, int64_t value) {
+  void note_store(uint32_t address, int64_t old, int64_t value, const Instruction* statement) {
     const uint32_t array = fabric_.array_of(address);
-    const uint64_t filled = sources_.contains(array) ? filled_fields(array, old, value) : 0;
+    const uint64_t filled =
+        sources_.contains(array) ? filled_fields(program_, program_.arrays[array], old, value) : 0;
     if (filled == 0) return;
     written_arrays_.insert(array);
-    Fields& fields = fields_[address];
-    if (!std::exchange(fields.was_filled, true)) idle_ = 0;
-    if (runs_ > 1) fields.filled |= filled;  // The first run only learns the marks.
+    if (fields_[address].empty()) idle_ = 0;
+    const ExprId index = statement == nullptr ? kNone : statement->word.index;
+    const bool picks_slot =
+        index != kNone && program_.exprs[index].range.low != program_.exprs[index].range.high;
+    fields_[address][picks_slot ? statement : nullptr].filled |= filled;
   }
 
   void note_reuse(uint32_t address) {
@@ -309,13 +276,12 @@ class ReuseWitness {
   std::set<uint32_t> written_arrays_;
   std::set<uint32_t> open_;
   std::set<uint32_t> reused_;
-  SlotMarks marks_;
-  uint64_t runs_ = 0;
   int64_t budget_ = kMostWitnessSteps;
 
   // Of the run.
   std::vector<Word> words_;
-  std::vector<Fields> fields_;
+  std::vector<std::map<const Instruction*, Fields>> fields_;  // By word, and by the statement that filled it.
+  std::map<std::pair<uint32_t, int64_t>, const Instruction*> storers_;  // The last, by word and value.
   std::vector<int64_t> memory_;
   std::vector<std::map<uint32_t, Word>> loaded_;  // What each thread has loaded since its last progress.
   std::map<uint32_t, uint32_t> source_at_;        // By the word in which a `read` of it lands.
