@@ -122,7 +122,7 @@ The leader holds nothing that the members do not know, so a new one asks each fo
 
 ## A second question for a cluster
 
-No job above filled its workers, and the prototype's tail came at 7e9 states. Does a job of several billion end as well, once members must keep near the line and move states to disk? That has not been run.
+No job above filled its workers, and the prototype's tail came at 7e9 states. Does a job of several billion end as well, once members must keep near the line and move states to disk? Does it survive the loss of a machine then? And do cells match stretches on a long job over a real network, where one machine's cheap messages hide a narrow front?
 
 ## The simulator's reach
 

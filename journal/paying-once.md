@@ -37,6 +37,35 @@ So the choice is made beforehand, from counts. A job goes in order at once if it
 After any alarm in no order, the same proof is made in order. If that ends at a wait, the bound is raised and the proof leaves order again. A real violation now costs one search more, which is no larger than the levels that follow.
 Doubling every bound at each alarm would need no search in order. But it widens every queue for one, and cannot tell an endless bound from a violation.
 
+## A wait needs no search in order
+
+With cells that repeat became the night's second largest part: `gpu-inbox` met a wait within seconds, and levels took twelve times the whole proof to name it. The kinds of alarm that are no violation are these:
+
+| alarm | how often on the eighth | answer |
+|---|---|---|
+| A default bound that the pilot took for enough | one large proof | more room, by cells |
+| A queue that is too narrow | none | twice the widths, by cells |
+| A race of marks, or too many marks | none | still the proof in order. The careful proof that follows is far larger than that. |
+| A notice that lacks the receive of a `recv`, or a state that may be stuck | none past the opening | still the proof in order, since both change the graph |
+
+The plan may not depend on timing, and timing decides which alarm comes first.
+
+| way | why not, or why |
+|---|---|
+| Read only "no proof", and try fixed remedies in turn: all bounds doubled, then no marks | Every queue is widened for one, results warn of receives that nothing needed, and a true alarm pays for each remedy. |
+| Have cells finish the bands up to the alarm's, so that their outcome is fixed | A wait mostly needs a full ring, so that is a third to a half of a proof. A buggy band can be endless. |
+| **Act on whichever wait comes first, on a fixed ladder** | Each step is one that the unbounded graph needs, so all orders end at the same room. Any other alarm undoes the steps. It needs the marks held fixed, since a short queue makes races of its own. |
+
+Wrong guesses: I first doubled a whole declaration in a part too, which listed other parts' queues as raised. And a find of random runs that does not stand had to become no event at all, or it would race with the waits.
+One case is not exact: a step that has waited at one bound could go on to fill another that the unbounded graph never fills. That could change a digest between runs, and no verdict. I have not seen it.
+
+A variant of mine fills its store buffer in one run of a million, and so escapes the pilot. It now takes only proofs in no order.
+
+**A true alarm** used to lead to levels with no limit, which can have 572 times a proof's states. Past 100,000 states a proof in order without marks now gives a trace first, and levels then have their limit.
+
+**A proof at `max_states` is still searched twice.** The repeat is what makes the verdict fixed, for a job that has both a violation and too many states. Only an engine that holds an alarm until the bands below it are closed could end that.
+With cells the first search costs a third of the second, and a wrong choice of order triples a job that ends. So order at once now needs an estimate of 64 times the limit, in place of 4: estimates have been 60 times too high.
+
 ## Sizing the bounds
 
 I listed every search of 22 jobs of 1e6 to 8e6 states, on 11 protocols. In 20 the first proof was the only one, and the searches before it had at most 67,000 states. One lost 559 states.
@@ -64,5 +93,20 @@ These are single runs. With 8, jobs of 1,500 to 35,000 states mostly took half t
 By default the searches from the first trace on share 1e8 states. Where random runs find it beside levels, they end that search once it has so many.
 That end is counted, but the runs are paced by the clock. So if they find their first trace at about the moment at which levels past 1e8 states find the shortest, either can be the result. The verdict is the same.
 Starting levels again at 1e8 states would have closed that gap, at 1e8 states for every deeper bug.
+
+### By counted work
+
+On the eighth, 1e8 states of `duplex-credits` at depth 256 would have been 25,000 worker-seconds, at 125 µs of searching each.
+
+| way to count the work | result |
+|---|---|
+| In the engine's ledger | Exact, but an expander's work depends on what it has expanded before, and so on the group. Not built. |
+| A beam of 128 states, to the trace's depth | 27,000 units a state for that job and 4,000 for the same at the default depth, where the true times differ 16 times. A beam favours states with many ways in, which have little under way. |
+| **The first levels, up to 1e9 units** | 22,000 and 3,500. No better, but it needs no new code. |
+
+The price costs a compile, so it is asked only once a search has passed 250,000 states, which it then repeats. The allowance is 1e11 units. Counted work is 0.3 to 1 times the real time here, and later levels are dearer, so that is 2 to 10 minutes of a core.
+It costs `duplex-credits` with 8 slots its `minimal`, which took 8.1e7 states.
+
+Random runs now end a search at a counted point: the limit, or the states that earned the work of their find. If the clock had kept them back, and levels went past that point, what levels found there is dropped. That is perverse, but rare, and the result no longer depends on timing.
 
 A stored job without the new field asks for the shortest trace, as it did. The choice is part of a job's meaning and not of its identity, so a retry under an old key still matches, and no short result is reused for `shortest`.

@@ -45,6 +45,26 @@ The model had not shown it, since its levels end at once. I had also timed the l
 
 A reader found that a search which had begun again divided all its time by its few new states, and so claimed every spare worker. Lost work is now left out.
 
+## With cells
+
+A proof by cells keeps 80 to 97% of its workers searching, whether it has 3 or 90, and a newcomer costs it little. So a night's length hardly depends on the shares: freed workers join whatever is left. What costs is a leaver, and a poor estimate matters because it makes leavers.
+
+- **A small job no longer takes a member.** A guest gets four fifths of its host's core, so it waits for a worker as long as the leaver's work would take to redo, up to 15 s. Groups used to give in the order of their size, so the member with the most to lose went first. Now the one with the least does.
+- **Cells' own progress corrects the estimate.** I had planned a survey beside the proof, up to 2% of its work. But that is 80 s of one core for a job of 1e9 states, which 50 workers end in as long.
+
+Cells forecast as if each message had as many states. These are the forecast's total over the true one, for seven protocols at 4e6 to 4e7 states, on two threads:
+
+| work done | as it is | to the power 1.5 | to 1.75 |
+|---|---|---|---|
+| 2% | 0.05 to 0.45; 1 of 7 within three times | 0.07 to 1.4; 3 | 0.08 to 2.4; 4 |
+| 5% | 0.09 to 0.47; 2 | 0.12 to 1.4; 5 | 0.14 to 2.4; 5 |
+| 10% | 0.21 to 0.91; 5 | 0.28 to 2.7; 6 | 0.33 to 4.7; 6 |
+| 50% | 0.75 to 1.4; 7 | 0.9 to 2.5; 7 | 1.0 to 3.2; 6 |
+
+The estimate from smaller sizes now chooses between the powers 1.5 and 2, and stands by itself only in the first eighth of the messages. The powers were fitted on these same jobs. **The target of four in five at 2% is missed**, and is met at 10%.
+
+A running job says how far it is and how long the rest may take, but not where its states come from. That sample takes 3 to 14 s for three of the night's large jobs, which is too much before a proof, and beside one it would slow the leader.
+
 ## Wrong guesses
 
 - **That starving a large job costs the night much.** In the model it costs 2%: no worker idles meanwhile, and the job takes the fleet later. The loss is only that of a larger group. It matters more to the job's owner.

@@ -112,6 +112,32 @@ The two last jobs got about twice as far in less time. `stripes-flush` paid for 
 
 The question for 128 machines: with proofs by cells, does the eighth end within 480 s, with the earlier answers? Which jobs still go by levels, and why? What do cells lose when the scheduler moves workers between a dozen of them? One machine cannot hold the jobs.
 
+This is one run of 4fff9e74 with cells switched on, on machines as before.
+
+| | |
+|---|---|
+| Time | **Stopped at 482 s**, with 4 of 38 jobs left and 2.71e9 states: **22.8 µs** each |
+| The limit | 4.0 s |
+| Jobs ended | half at 12 s, and 89% at 449 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 480: half within 1.02 s, and 99% within 5.8 s. They waited 0.2 s on average; the rest is their own compiles and searches. |
+| By activity | searching 80%, moving 5.4%, waiting 4.1%, forming 3.8%, idle 2.3%, host 2.2%, exchanging 0.8%, compiling 0.8%, concluding 0.6% |
+| By search | proofs 87%, shorter traces 11%, openings 1.1%, smaller sizes and random runs 0.3% |
+| The kernel | user 80%, idle 10%, system 6.2%, taken by the host 3.5% |
+| Answers | None of 518 was wrong, and all 226 traces replayed. Each large count and digest is that of the run before, by levels and stretches. |
+
+| job | share of the night | µs a state, before and now | why |
+|---|---|---|---|
+| `replica-chain`, depth 256 | 43% | 870, 330 | One proof, no alarm, and 97% of it searching. Its first 1e7 states took 10 to 27 µs. It was at about message 12 of 52. |
+| `gpu-inbox`, depth 256 | 20% | 62, 117 | A store waited after 170,000 states. Levels then took 10,900 worker-seconds to say so, and the proof itself 900. |
+| `duplex-credits` with a bug, depth 256 | 10% | 240, 250 | The search for a shorter trace was at a quarter of its limit. |
+| `faa-revoke`, 28 slots | 8% | 27, 18 | Dear states. |
+| `stripes-flush`, 12 slots | 7% | 5.9, 2.6 | It had 13 workers, since the three above seemed larger. |
+| `srd-reorder`, 10 slots | 3% | 25, 11 | Dear states. |
+
+So cells halve each ordinary proof, and coordination is no longer the largest part. I had expected an alarm in `replica-chain`, as at another size, and there was none.
+Leavers lost about 2% of the night, most of it in the first 40 s, when shares swung with each new estimate. Once a small job took one of a group's three members, and with it a third of 460 s of its work.
+
 ## What stands in the way
 
 The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.

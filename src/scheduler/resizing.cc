@@ -18,6 +18,7 @@ constexpr int64_t kLongCompileMs = 10'000;
 // A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
 constexpr int64_t kLongestLeavingMs = 120'000;
 constexpr int64_t kLongLeavingMs = 10'000;
+constexpr int64_t kLongestPatienceMs = 15'000;  // Most jobs that outgrow their trials end sooner.
 
 // Stable. It finds each key once, in the order that the items had.
 template <typename Item>
@@ -42,6 +43,12 @@ uint32_t lingering_in(const State& state, const JobEntry& job) {
     return member.leaving && !member.guest && !member.drains() &&
            state.now_ms - member.stayed_ms > kLongLeavingMs;
   });
+}
+
+// The most work that a member's leaving can lose.
+int64_t stake_ms(const JobEntry& job) {
+  if (job.progress.by != SearchBy::kCells) return 0;
+  return static_cast<int64_t>(1000 * work_done_s(job)) / std::max(job.size(), 1U);
 }
 
 // Whether a job that is gathering its holders counts on this one.
@@ -137,8 +144,7 @@ class Resizer {
                 [](const Allotment& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Allotment& share : running_) grow(share);
     sort_by_key(running_, [&](const Allotment& s) {
-      return std::tuple(s.job->progress.by == SearchBy::kCells, state_.move_ms(*s.job, s.target),
-                        s.job->id());
+      return std::tuple(stake_ms(*s.job), state_.move_ms(*s.job, s.target), s.job->id());
     });
     for (const Allotment& share : running_) {
       shrink(share);
@@ -259,6 +265,14 @@ class Resizer {
            [&](const WorkerEntry& worker) { return !borrows || !state_.slow(worker); });
     }
     lacking_ += short_of(job, share.need);
+    if (share.need == 1 && !job.members.empty() && !job.runs() && !job.is_in(MemberPhase::kNeedsRoom))
+      guests_waits_ms_.push_back(state_.now_ms - *job.lacking_ms);
+  }
+
+  // A guest gets most of its host's core. So it waits for a worker of its own as long as that would cost.
+  uint32_t lacking_for(const JobEntry& giver) const {
+    const int64_t patience_ms = std::min(stake_ms(giver), kLongestPatienceMs);
+    return lacking_ - std::ranges::count_if(guests_waits_ms_, [&](int64_t ms) { return ms < patience_ms; });
   }
 
   // Shares are counts. A job that needs particular workers gets them from the jobs behind it, the last first.
@@ -305,7 +319,8 @@ class Resizer {
   void shrink(const Allotment& share) {
     JobEntry& job = *share.job;
     const size_t supply = free_.size() + coming_;
-    const bool needed = lacking_ > supply && !job.is_in(MemberPhase::kNeedsRoom);
+    const uint32_t lacking = lacking_for(job);
+    const bool needed = lacking > supply && !job.is_in(MemberPhase::kNeedsRoom);
     const uint32_t size = job.size();
     const bool wished = lacking_ + wished_ > supply && size > share.target + share.target / 4;
     const bool is_cheap = wished && job.is_steady() && state_.may_shrink(job);
@@ -316,7 +331,7 @@ class Resizer {
     }
     // One whose leavers' work is lost gives up no more than it must.
     const size_t most =
-        job.progress.by == SearchBy::kCells && !is_cheap ? std::min<size_t>(lacking_ - supply, size) : size;
+        job.progress.by == SearchBy::kCells && !is_cheap ? std::min<size_t>(lacking - supply, size) : size;
     coming_ += release_down_to(job, std::max<uint32_t>(share.target, size - most));
   }
 
@@ -408,13 +423,14 @@ class Resizer {
 
   State& state_;
   std::vector<Allotment> running_;
-  std::set<JobId> stopped_;         // The jobs whose searches this plan stops anyway.
-  std::vector<WorkerEntry*> free_;  // The best are first.
-  uint32_t coming_ = 0;             // Workers that are leaving their groups.
-  uint32_t lingering_ = 0;          // Those of them that may take long.
-  bool has_waited_ = false;         // Some job has lacked workers for kLongestLeavingMs.
-  uint32_t lacking_ = 0;            // Workers that jobs need and have not got.
-  uint32_t wished_ = 0;             // Workers that groups far below their target could use.
+  std::set<JobId> stopped_;               // The jobs whose searches this plan stops anyway.
+  std::vector<WorkerEntry*> free_;        // The best are first.
+  uint32_t coming_ = 0;                   // Workers that are leaving their groups.
+  uint32_t lingering_ = 0;                // Those of them that may take long.
+  bool has_waited_ = false;               // Some job has lacked workers for kLongestLeavingMs.
+  uint32_t lacking_ = 0;                  // Workers that jobs need and have not got.
+  std::vector<int64_t> guests_waits_ms_;  // Of those jobs that go on as guests meanwhile.
+  uint32_t wished_ = 0;                   // Workers that groups far below their target could use.
 };
 
 }  // namespace

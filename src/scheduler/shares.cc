@@ -42,8 +42,7 @@ bool has_had_its_turn(const State& state, const JobEntry& job) {
   const bool ends_soon = job.found || !job.note.finding.empty() ||
                          (ahead_ms > 0 && ahead_ms < 2 * static_cast<double>(elapsed_ms));
   const auto lacks_disk = [](const MemberEntry& member) { return member.worker->disk_fill() > 0.5; };
-  return !ends_soon && job.note.admitted != 1 && job.progress.by != SearchBy::kCells &&
-         std::ranges::none_of(job.members, lacks_disk);
+  return !ends_soon && job.note.admitted != 1 && std::ranges::none_of(job.members, lacks_disk);
 }
 
 std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large) {

@@ -11,6 +11,8 @@
 namespace ringcheck::fleet {
 namespace {
 
+constexpr double kLeastTimedS = 5;
+
 double in_seconds(int64_t ms) { return static_cast<double>(ms) / 1000; }
 
 uint64_t rate_of(const JobEntry& job) {
@@ -74,6 +76,9 @@ std::string outlook_of(const State& state, const JobEntry& job) {
     };
     text = fmt::format("At this rate all its states would take {} to {} more", time_to(range->least),
                        time_to(range->most));
+  } else if (job.progress.by == SearchBy::kCells && job.size() > 0 && work_done_s(job) >= kLeastTimedS) {
+    text = fmt::format("It is at about message {}, and the rest would take its workers roughly {}",
+                       job.progress.level, duration_text(work_ahead_s(job) / job.size()));
   } else if (job.note.finding.empty() && job.progress.states < job.note.expected_states) {
     text = fmt::format("Its smaller sizes suggest about {}", counted(job.note.expected_states, "state"));
     if (const double ahead_s = work_ahead_s(job); ahead_s > 0 && job.size() > 0)

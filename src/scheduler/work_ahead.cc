@@ -1,9 +1,17 @@
 #include "scheduler/work_ahead.h"
 
+#include <cmath>
+
 namespace ringcheck::fleet {
 namespace {
 
 constexpr uint64_t kLeastTimedStates = 1000;
+// Cells forecast as if each message had as many states, but a ring's first lap has far fewer. So a search
+// grows by a power of what they say. Smaller sizes, which can be 60 times off, only choose within these
+// powers, unless it has hardly begun. See journal/sharing-a-night-of-wide-jobs.md.
+constexpr double kLeastExponent = 1.5;
+constexpr double kMostExponent = 2;
+constexpr double kYoungGrowth = 8;
 
 }  // namespace
 
@@ -21,11 +29,16 @@ void note_lost_work(JobEntry& job, uint64_t states_before) {
 // A search's own forecast is too low until it has a range.
 double work_ahead_s(const JobEntry& job) {
   const MemberStatus& progress = job.progress;
-  const uint64_t expected = job.note.expected_states;
-  if (progress.expected_states || progress.states < kLeastTimedStates || progress.states >= expected)
-    return progress.ahead_s;
-  const auto states = static_cast<double>(progress.states);
-  return std::max(progress.ahead_s, work_done_s(job) / states * (static_cast<double>(expected) - states));
+  if (progress.expected_states || progress.states < kLeastTimedStates) return progress.ahead_s;
+  const double done_s = work_done_s(job);
+  const double suggested =
+      static_cast<double>(job.note.expected_states) / static_cast<double>(progress.states);
+  if (progress.by != SearchBy::kCells || done_s <= 0)
+    return std::max(progress.ahead_s, done_s * (suggested - 1));
+  const double even = std::min(1 + progress.ahead_s / done_s, kYoungGrowth);
+  const double most = even < kYoungGrowth ? std::pow(even, kMostExponent) : HUGE_VAL;
+  const double growth = std::clamp(suggested, std::pow(even, kLeastExponent), most);
+  return std::max(progress.ahead_s, done_s * (growth - 1));
 }
 
 }  // namespace ringcheck::fleet

@@ -43,6 +43,24 @@ TEST_F(Costs, WorkThatWasLostDoesNotMakeAStateSeemDearer) {
   EXPECT_THAT(scheduler->status(job)->outlook, testing::HasSubstr("at least 16 min"));
 }
 
+TEST_F(Costs, TheProgressOfCellsCorrectsAnEstimateOfEitherKind) {
+  add_workers({4});
+  for (const auto& [expected, time] : {std::pair(2'000'000, "11 min 40 s"), {900'000'000, "25 min 0 s"}}) {
+    submit();
+    go_on({.expected_states = static_cast<uint64_t>(expected)});
+    task().outgrown = true;
+    spend(Activity::kSearching, 100'000);
+    MemberStatus status{.phase = MemberPhase::kSearching, .level = 9, .states = 1'000'000, .width = 1};
+    status.by = SearchBy::kCells;
+    status.ahead_s = 300;
+    reach(status);
+    EXPECT_THAT(
+        scheduler->status(job)->outlook,
+        testing::HasSubstr(std::string("message 9, and the rest would take its workers roughly ") + time));
+    finish();
+  }
+}
+
 TEST_F(Costs, ANewSchedulerGoesOnFromTheLastMinute) {
   add_workers({4});
   submit();

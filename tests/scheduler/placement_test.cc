@@ -116,6 +116,18 @@ TEST(Placement, AProofByCellsGivesUpOnlyTheWorkersThatAnotherNeeds) {
   EXPECT_EQ(fleet.group_of(1).size(), 31);
 }
 
+TEST(Placement, AProofByCellsLosesNoMemberToAJobOfAFewSeconds) {
+  ModelFleet fleet(8);
+  ModelJob cells = proof_of(1e9);
+  cells.by_cells = true;
+  fleet.submit(cells);
+  fleet.run_for(400);
+  const uint32_t moves = fleet.searches[1].moves;
+  const JobId brief = fleet.submit({.states = 5e5, .states_per_second = 1e5});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[brief].result.has_value(); }, 8));
+  EXPECT_EQ(fleet.searches[1].moves, moves);
+}
+
 TEST(Placement, ADeepNarrowJobGetsNoMoreWorkersThanShortenItsLevels) {
   ModelFleet fleet(128);
   ModelJob job = ring_of(1e9);
