@@ -9,8 +9,8 @@
 #include "compiler/forms/form_model.h"
 #include "compiler/marks/marked_model.h"
 #include "compiler/native_model.h"
-#include "compiler/pull/cover_runs.h"
 #include "compiler/pull/pulled_expander.h"
+#include "compiler/walk/cover_runs.h"
 
 namespace ringcheck {
 namespace compiler {
@@ -49,7 +49,7 @@ std::span<const uint8_t> NativeModel::start() {
   initial_coverage_.assign(stepper.coverage().begin(), stepper.coverage().end());
   // A run at a length of `any` can be in doubt.
   if (plan.reductions.applies(Reduction::kPulledSteps) && !initial_violation_ && program.sequences.empty()) {
-    reach_covers(program, table, quick_, initial_state_, initial_coverage_);
+    walking::reach_covers(*this, initial_coverage_);
   }
   return initial_coverage_;
 }

@@ -5,7 +5,13 @@
 //
 // A late packet does harm only if it lands within a few steps of one moment. So a run has probes: short runs
 // that branch off it, and let go what it holds back, spend a fault early or change its schedule. They try
-// each moment without paying for the way to it. Not thread-safe.
+// each moment without paying for the way to it.
+//
+// Other bugs need a fault on the last message, which an even spread seldom hits. So a run that ends with a
+// fault to spare goes back to its last chance of one, and tries that a few times.
+//
+// Where runs are short, every other one explores: it goes where such runs have been least, and so sees each
+// state of a small model soon. Not thread-safe.
 #pragma once
 
 #include <optional>
@@ -17,11 +23,12 @@ namespace ringcheck::hunt {
 
 struct RunOptions {
   uint64_t seed = 1;
-  uint64_t runs = UINT64_MAX;               // From the initial state. Probes do not count.
-  uint64_t max_steps = 100'000;             // Of one run.
-  uint64_t work = UINT64_MAX;               // Of all runs, as Expansion::work.
-  uint64_t ample_work = UINT64_MAX;         // Past this, it begins no run once it has had a few.
-  uint64_t shrinking_work = 2'000'000'000;  // Only a Simulator heeds it.
+  uint64_t runs = UINT64_MAX;        // From the initial state. Probes do not count.
+  uint64_t max_steps = 100'000;      // Of one run.
+  uint64_t work = UINT64_MAX;        // Of all runs, as Expansion::work.
+  uint64_t ample_work = UINT64_MAX;  // Past this, it begins no run once it has had a few.
+  uint32_t aim = kNone;              // As for a Walker. Only a Simulator heeds these two.
+  uint64_t shrinking_work = 2'000'000'000;
 };
 
 struct RunCounts {
@@ -59,13 +66,23 @@ class RandomRuns {
     std::vector<uint64_t> changes;
     std::vector<uint64_t> faults;
     uint64_t probe_odds = 0;  // Or 0 if it has none.
+    uint64_t fault_odds = 0;  // For each step of a walk that explores.
     bool has_failed = false;
     bool was_done = false;
     uint64_t releases_until = 0;  // Of a probe.
+    uint64_t last_tries = 0;      // The probes from `last_chance_` that are yet to begin.
+  };
+  struct Chance {
+    std::vector<uint64_t> state;
+    walking::Schedule schedule;
+    uint64_t steps = 0;
   };
 
   void begin_trunk();
+  void plan_moments(Run& run, walking::Dice& dice) const;
   void begin_probe();
+  void try_last_chance();
+  void note_chance(const Run& run, bool was_fault);
   void end_run();
   std::optional<ViolationKind> step(Run& run);
 
@@ -74,6 +91,7 @@ class RandomRuns {
   std::vector<uint64_t> lengths_;  // Of the first runs.
   std::optional<Run> trunk_;
   std::optional<Run> probe_;
+  std::optional<Chance> last_chance_;  // Of the trunk.
   std::vector<StepId> path_;
   RunCounts counts_;
 };

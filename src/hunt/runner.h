@@ -18,10 +18,10 @@ struct Bug {
 
 class Runner {
  public:
-  // The model must outlive it, and be one that compile() gave for a fixed length.
-  explicit Runner(const Model& compiled)
+  // The model must outlive it, and be one that compile() gave for a fixed length. `aim` is the walker's.
+  explicit Runner(const Model& compiled, uint32_t aim = kNone)
       : model(dynamic_cast<const compiler::NativeModel&>(compiled.for_runs())),
-        walker(model),
+        walker(model, aim),
         judge_(model.plan, model.layout, model.table) {
     judge_.begin_levels(true);  // A long search for progress would take the time of thousands of runs.
   }
@@ -41,6 +41,8 @@ class Runner {
     if (!is_asked_) answer = judge_.violation();
     return !is_asked_;
   }
+
+  bool is_asked() const { return is_asked_; }
 
   uint64_t work() const { return walker.stepper().work(); }  // As Expansion::work.
   uint64_t end_of_slice() const { return work() + compiler::Stepper::kSliceWork; }

@@ -3,18 +3,32 @@
 namespace ringcheck {
 
 Simulator::Simulator(const Model& model, const hunt::RunOptions& options)
-    : shrinking_work_(options.shrinking_work), runner_(model), runs_(runner_, options) {
+    : options_(options), runner_(model, options.aim), runs_(runner_, options) {
   if (const std::optional<ViolationKind> kind = model.initial_violation())
     shrinker_.emplace(runner_, hunt::Bug{*kind});
 }
 
+// The shrinker can seldom take out a whole lap, so it first looks for a much shorter run.
+void Simulator::take(hunt::Bug bug) {
+  constexpr uint64_t kLeastStepsToCut = 64;
+  constexpr uint64_t kCut = 4;
+  const uint64_t steps = bug.path.size();
+  shrinker_.emplace(runner_, std::move(bug));
+  end_of_shrinking_ = runner_.work() + options_.shrinking_work;
+  shorter_runs_.reset();
+  if (steps < kLeastStepsToCut) return;
+  shorter_runs_.emplace(runner_, hunt::RunOptions{.seed = walking::mix(options_.seed, steps),
+                                                  .max_steps = steps / kCut,
+                                                  .work = runner_.work() + options_.shrinking_work / kCut});
+}
+
 bool Simulator::work() {
   if (shrinker_ ? shrinker_->ended() || runner_.work() >= end_of_shrinking_ : runs_.ended()) return false;
-  if (shrinker_) {
+  // Those runs end only when the judge has answered, since it reads their state.
+  if (shrinker_ && (!shorter_runs_ || (shorter_runs_->ended() && !runner_.is_asked()))) {
     shrinker_->work();
-  } else if (std::optional<hunt::Bug> bug = runs_.work()) {
-    shrinker_.emplace(runner_, *std::move(bug));
-    end_of_shrinking_ = runner_.work() + shrinking_work_;
+  } else if (std::optional<hunt::Bug> bug = (shrinker_ ? *shorter_runs_ : runs_).work()) {
+    take(*std::move(bug));
   }
   return true;
 }

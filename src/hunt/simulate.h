@@ -29,9 +29,12 @@ class Simulator {
   Simulation so_far() const;
 
  private:
-  const uint64_t shrinking_work_;
+  void take(hunt::Bug bug);
+
+  const hunt::RunOptions options_;
   hunt::Runner runner_;
   hunt::RandomRuns runs_;
+  std::optional<hunt::RandomRuns> shorter_runs_;
   std::optional<hunt::Shrinker> shrinker_;
   uint64_t end_of_shrinking_ = 0;
 };

@@ -54,7 +54,7 @@ class Litmus : public testing::TestWithParam<Expectation> {};
 
 TEST_P(Litmus, RandomRunsFindItsViolation) {
   const Program program = build_program(load_variant(GetParam().file, GetParam().defines));
-  const Simulation simulation = simulate(*compile(program), {.runs = 500'000});
+  const Simulation simulation = simulate(*compile(program), {.runs = 20'000});
   ASSERT_TRUE(simulation.outcome.violation);
   EXPECT_TRUE(GetParam().allows(replayed(program, *simulation.outcome.violation).violation.kind));
 }
@@ -95,7 +95,7 @@ TEST(Simulate, CountsRunsAndStopsWhenAsked) {
   EXPECT_EQ(counted.outcome.coverage[Points::kLinkFailure], 1);
   const Simulation stopped =
       simulate(*model, {}, [](const hunt::RunCounts& runs, bool) { return runs.started > 100; });
-  EXPECT_THAT(stopped.runs.started, testing::AllOf(testing::Gt(100), testing::Lt(200)));
+  EXPECT_THAT(stopped.runs.started, testing::AllOf(testing::Gt(100), testing::Le(132)));
 }
 
 TEST(Simulate, SamplesAllOfAWideChoice) {

@@ -4,7 +4,7 @@ namespace ringcheck::compiler {
 namespace {
 
 struct LocalTest {
-  ExprId value = kNone;
+  ExprId value = kNone;  // That gives 0.
   bool passes_if = true;
 };
 
@@ -45,6 +45,8 @@ std::vector<LocalTest> local_tests(const Program& program, const Action& action)
     tests.push_back({at->value, retries(at->other)});
     at = past_jumps(retries(at->other) ? at->next : at->other);
   }
+  // Constants have switched it off, as they can hundreds of the arms of one `when`.
+  if (at->code == Code::kRetry && at->next == action.pc) tests.push_back({});
   // A polling arm counts as having a step, whatever its deferred polls have left in the variables.
   return at->code == Code::kHasCompletion ? std::vector<LocalTest>() : tests;
 }

@@ -97,7 +97,9 @@ void Schedule::draw(Dice& dice) {
 }
 
 void Schedule::change(Dice& dice) {
-  if (steps_ == 0 || dice.one_in(2)) {
+  if (dice.one_in(4)) {
+    jolt(dice);
+  } else if (steps_ == 0 || dice.one_in(2)) {
     draw(dice);
   } else if (dice.one_in(2)) {
     held_ = lanes_->all[last_].group;
@@ -110,9 +112,12 @@ int64_t Schedule::score(uint32_t lane, uint64_t luck) const {
   const Lane& it = lanes_->all[lane];
   if (it.is_fault) return 64 * kSpan + static_cast<int64_t>(luck >> 48U);
   const Group& group = groups_[it.group];
-  int64_t score = priorities_[lane] + static_cast<int64_t>((luck >> 32U) * noise_ >> 32U);
+  const bool jolts = steps_ < jolts_until_;
+  int64_t score =
+      (jolts ? 0 : priorities_[lane]) + static_cast<int64_t>((luck >> 32U) * (jolts ? kSpan : noise_) >> 32U);
   if (it.is_leftover && group.has_failed && leftovers != Leftovers::kAsUsual)
     score += (static_cast<int64_t>(leftovers) * 8 - (it.loses ? 2 : 0)) * kSpan;
+  if (jolts) return score;
   if (it.kind == ActionKind::kThread && group.wakes_at > steps_) score -= 3 * kSpan;
   return it.group == held_ ? score - 4 * kSpan : score;
 }

@@ -48,8 +48,11 @@ class Schedule {
 
   // Draws all anew, but for `leftovers`.
   void draw(Dice& dice);
-  // One point of change: the lane that moved last is held back, or all is drawn anew.
+  // One point of change: a jolt, or the lane that moved last is held back, or all is drawn anew.
   void change(Dice& dice);
+
+  // Its next few steps are picked evenly. A bug may need a slow thread to take just one.
+  void jolt(Dice& dice) { jolts_until_ = steps_ + dice.any_scale(0, 4); }
 
   // The highest goes first. `luck` is a random number.
   int64_t score(uint32_t lane, uint64_t luck) const;
@@ -76,6 +79,7 @@ class Schedule {
   uint32_t held_ = kNone;  // A group that waits until nothing else can move.
   uint32_t last_ = 0;
   uint64_t steps_ = 0;
+  uint64_t jolts_until_ = 0;
 };
 
 }  // namespace ringcheck::walking

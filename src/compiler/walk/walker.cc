@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "merge/lanes.h"
 
@@ -14,6 +15,8 @@ using namespace compiler;  // NOLINT(google-build-using-namespace)
 
 constexpr size_t kBlockWords = 64;
 constexpr size_t kSeenBuckets = 4096;
+constexpr size_t kExploredBuckets = 32768;
+constexpr uint64_t kVisits = 0xffff;
 constexpr uint32_t kEarlyChoices = 4;
 constexpr uint32_t kMostChoicesTried = 4;  // Of those of one action that are enabled.
 constexpr uint64_t kWorkOfAStep = 60;
@@ -31,20 +34,37 @@ bool moves(int64_t status) { return status == kTaken || is_finding(status, true)
 
 }  // namespace
 
-Walker::Walker(const NativeModel& model)
+Walker::Walker(const NativeModel& model, uint32_t aim)
     : model_(model),
       actions_(model.table.actions),
+      aim_(aim),
       lanes_(model.program, model.table),
       stepper_(model.table, model.state_words(), model.program.points.count),
       next_(model.state_words()),
+      faults_(stepper_.candidates.size()),
       seen_(kSeenBuckets) {
+  for (size_t action = 0; action < actions_.size(); ++action)
+    faults_[action / 64] |= (is_fault(actions_[action].kind) ? uint64_t{1} : 0) << action % 64;
   std::ranges::copy(model.initial_coverage(), stepper_.coverage().begin());
 }
+
+uint32_t Walker::faults_offered(const Position& at) const {
+  uint32_t count = 0;
+  for (size_t word = 0; word < faults_.size(); ++word)
+    count += std::popcount(at.candidates[word] & faults_[word]);
+  return count;
+}
+
+bool Walker::has_hit_aim() { return std::exchange(stepper_.coverage()[aim_], 0) != 0; }
 
 void Walker::scan(Position& at) {
   stepper_.kernel = &model_.kernel();
   at.flags = stepper_.scan(at.state.data());
   at.candidates = stepper_.candidates;
+  if (aim_ == kNone) return;
+  const bool is_dead_end = is_finding(at.flags, true);
+  if (is_dead_end) std::ranges::fill(at.candidates, 0);
+  at.flags = has_hit_aim() && !is_dead_end ? status_of(ViolationKind::kInvariant) : 0;
 }
 
 Position Walker::position_at(std::span<const uint64_t> state) {
@@ -62,7 +82,7 @@ Walk Walker::start(Position from, uint64_t seed) {
 Walk Walker::branch(const Walk& trunk, uint64_t seed) {
   stepper_.count_work(trunk.at.state.size() + kWorkOfACandidate * lanes_.all.size());
   Walk walk{trunk.at, Dice(seed), trunk.schedule, mix(0, ++walks_)};
-  is_new(walk, walk.hash);
+  ++visits(walk, walk.hash);
   return walk;
 }
 
@@ -78,16 +98,24 @@ uint64_t Walker::hash_of_next(const Walk& walk) {
   return hash;
 }
 
-// Notes it too. The entries of earlier runs are the first to go, so they change nothing.
-bool Walker::is_new(const Walk& walk, uint64_t hash) {
-  std::array<uint64_t, 4>& bucket = seen_[hash % kSeenBuckets];
-  if (std::ranges::find(bucket, hash ^ walk.name) != bucket.end()) return false;
-  bucket = {hash ^ walk.name, bucket[0], bucket[1], bucket[2]};
-  return true;
+// The entries of earlier runs are the first to go, so they change nothing. The low bits of an entry count.
+uint64_t& Walker::visits(const Walk& walk, uint64_t hash) {
+  if (walk.explores) explored_.resize(kExploredBuckets);
+  auto& bucket = walk.explores ? explored_[hash % kExploredBuckets] : seen_[hash % kSeenBuckets];
+  const uint64_t key = (walk.explores ? hash : hash ^ walk.name) | kVisits;
+  for (uint64_t& entry : bucket) {
+    if ((entry | kVisits) == key) return entry;
+  }
+  bucket = {key - kVisits, bucket[0], bucket[1], bucket[2]};
+  return bucket[0];
 }
 
 int64_t Walker::take(const Position& at, Choice choice) {
-  return stepper_.take(choice.action, choice.choice, at.state.data(), next_.data());
+  const int64_t status = stepper_.take(choice.action, choice.choice, at.state.data(), next_.data());
+  if (aim_ == kNone) return status;
+  const bool hits = has_hit_aim() && is_enabled(status);
+  if (is_finding(status, true)) return kAborted;
+  return hits ? status_of(ViolationKind::kAssertion) : status;
 }
 
 // `status` is that of the last take().
@@ -138,8 +166,10 @@ Move Walker::step(Walk& walk, bool wants_fault) {
   rank(walk, wants_fault);
   std::optional<Choice> back;  // One of the steps that lead back into the run.
   uint64_t backs = 0;
+  uint64_t least = kVisits;
   const auto commit = [&](Choice choice, int64_t status, uint64_t hash) {
     walk.hash = hash;
+    if (uint64_t& entry = visits(walk, hash); (entry & kVisits) < (walk.explores ? kVisits : 1)) ++entry;
     walk.schedule.took(lanes_.of_action[choice.action]);
     return arrive(walk.at, choice, status);
   };
@@ -152,13 +182,15 @@ Move Walker::step(Walk& walk, bool wants_fault) {
     for (uint32_t choice = first, tried = 0; tried < kMostChoicesTried;) {
       const int64_t status = take(walk.at, {action, choice});
       const uint64_t hash = status == kTaken ? hash_of_next(walk) : walk.hash;
-      if (moves(status) && (status != kTaken || is_new(walk, hash))) {
+      const uint64_t times = status == kTaken ? visits(walk, hash) & kVisits : 0;
+      if (moves(status) && times == 0) {
         walk.idle = 0;
         return commit({action, choice}, status, hash);
       }
       if (hash != walk.hash) {
         walk.schedule.spun(lanes_.of_action[action]);
-        if (walk.dice.one_in(++backs)) back = {action, choice};
+        if (times < least) std::tie(least, backs) = std::pair(times, 0);
+        if (times == least && walk.dice.one_in(++backs)) back = {action, choice};
       }
       walk.could_abort |= ends_run(status);
       tried += is_enabled(status) ? 1 : 0;

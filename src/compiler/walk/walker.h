@@ -30,9 +30,11 @@ struct Walk {
   Position at;
   Dice dice;
   Schedule schedule;
-  uint64_t name = 0;         // Under which the walker remembers its states.
-  uint64_t hash = 0;         // Of its state, less that of its first.
-  uint64_t idle = 0;         // Steps since it last reached a state that was new to it.
+  uint64_t name = 0;  // Under which the walker remembers its states.
+  uint64_t hash = 0;  // Of its state, less that of its first.
+  uint64_t idle = 0;  // Steps since it last reached a state that was new to it.
+  bool explores =
+      false;  // A state is new to it only if no such walk has had it. It began at the initial one.
   bool could_abort = false;  // It has passed over a step that ends the run.
 };
 
@@ -44,8 +46,9 @@ struct Move {
 // Its calls throw as violation_of() does.
 class Walker {
  public:
-  // The model must outlive it, and have no initial violation.
-  explicit Walker(const compiler::NativeModel& model);
+  // The model must outlive it, and have no initial violation. With an `aim`, which is one of Program::points,
+  // to reach that counts as the only violation, and a real one is a dead end.
+  explicit Walker(const compiler::NativeModel& model, uint32_t aim = kNone);
   Walker(const Walker&) = delete;
 
   Position position_at(std::span<const uint64_t> state);
@@ -55,10 +58,16 @@ class Walker {
   Walk branch(const Walk& trunk, uint64_t seed);
 
   // Takes the step of the highest score that leads to a state which is new to the run, or else one that leads
-  // back into it. It takes a fault only if one is wanted, and then before all else.
+  // back into it, to where it has been least. It takes a fault only if one is wanted, and then before all
+  // else.
   Move step(Walk& walk, bool wants_fault);
   // Takes just that step, or if `loosely`, else the first of its kind and actor.
   Move follow(Position& at, StepId step, bool loosely = false);
+
+  // How many faults may be enabled there.
+  uint32_t faults_offered(const Position& at) const;
+  // That the last step() left, if it gave a state. It lasts until the next call that is not const.
+  std::span<const uint64_t> state_before() const { return next_; }
 
   const Lanes& lanes() const { return lanes_; }
   compiler::Stepper& stepper() { return stepper_; }  // It has the work and the coverage.
@@ -70,23 +79,27 @@ class Walker {
     uint32_t choice = 0;
   };
 
+  bool has_hit_aim();
   void scan(Position& at);
   void rank(Walk& walk, bool wants_fault);
   uint32_t count_choices(const Position& at, uint32_t action, uint32_t most);
   uint32_t first_choice(Walk& walk, uint32_t action);
   uint64_t hash_of_next(const Walk& walk);
-  bool is_new(const Walk& walk, uint64_t hash);
+  uint64_t& visits(const Walk& walk, uint64_t hash);
   int64_t take(const Position& at, Choice choice);
   Move arrive(Position& at, Choice choice, int64_t status);
 
   const compiler::NativeModel& model_;
   const std::span<const Action> actions_;
+  const uint32_t aim_;
   const Lanes lanes_;
   compiler::Stepper stepper_;
   std::vector<uint64_t> next_;
+  std::vector<uint64_t> faults_;                      // A bit for each action.
   std::vector<std::pair<int64_t, uint32_t>> ranked_;  // Scores and actions.
   std::vector<std::array<uint64_t, 4>> seen_;         // With one to a bucket, a spin could evict itself.
-  Schedule::Taste taste_ = Schedule::Taste::kFirst;   // Of the step in hand.
+  std::vector<std::array<uint64_t, 4>> explored_;
+  Schedule::Taste taste_ = Schedule::Taste::kFirst;  // Of the step in hand.
   uint64_t walks_ = 0;
 };
 

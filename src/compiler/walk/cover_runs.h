@@ -2,12 +2,12 @@
 // visible. So a few runs of small steps look for such states before the search.
 #pragma once
 
-#include "compiler/expander/stepper.h"
+#include "compiler/native_model.h"
 
-namespace ringcheck::compiler {
+namespace ringcheck::walking {
 
 // Sets the points of the covers that it reaches in `coverage`. Which those are depends on the variant alone.
-void reach_covers(const Program& program, const ActionTable& table, const Kernel& kernel,
-                  std::span<const uint64_t> initial_state, std::span<uint8_t> coverage);
+// The model needs no pulls yet.
+void reach_covers(const compiler::NativeModel& model, std::span<uint8_t> coverage);
 
-}  // namespace ringcheck::compiler
+}  // namespace ringcheck::walking
