@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "cli/times.h"
+#include "hunt/random_runs.h"
 #include "report/words.h"
 
 namespace ringcheck::cli {
@@ -108,6 +109,16 @@ void add_result_options(CLI::App& app, ShowOptions& options) {
   // journal/caveats.md.
   app.add_flag("--require-covers", options.require_covers,
                "Exit with 3 if a safe variant never reaches one of its covers");
+}
+
+void add_run_options(CLI::App& app, hunt::RunOptions& runs, double& seconds,
+                     const std::string& help_of_seconds) {
+  app.add_option("--seed", runs.seed, "The same seed gives the same runs (default: 1)")->type_name("N");
+  app.add_option("--seconds", seconds, help_of_seconds)
+      ->check(CLI::Range(0.001, 1e7).description(""))
+      ->type_name("SECONDS");
+  add_count_option(app, "--max-steps", runs.max_steps, UINT32_MAX,
+                   "End a run after this many steps (default: 100,000)");
 }
 
 void add_trace_options(CLI::App& app, ShowOptions& options) {

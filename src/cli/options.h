@@ -11,6 +11,10 @@
 #include "cli/growth.h"
 #include "cli/show.h"
 
+namespace ringcheck::hunt {
+struct RunOptions;  // hunt/random_runs.h
+}
+
 namespace ringcheck::cli {
 
 // For the commands that show the jobs that they are given.
@@ -37,6 +41,10 @@ void add_time_options(CLI::App& app, TimeLimits& limits);
 
 void add_assumptions_option(CLI::App& app, bool& assumptions);
 void add_exhaustive_option(CLI::App& app, bool& exhaustive);
+
+// --seed, --seconds and --max-steps.
+void add_run_options(CLI::App& app, hunt::RunOptions& runs, double& seconds,
+                     const std::string& help_of_seconds);
 
 // --json and --require-covers.
 void add_result_options(CLI::App& app, ShowOptions& options);

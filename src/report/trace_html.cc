@@ -81,7 +81,7 @@ json page_data(const Program& program, const Narration& narration) {
                                                  "queue", "stream",   "budget"};
   json data = {{"title", variant_label(nlohmann::json{{"file", program.variant.files[0].name},
                                                       {"params", params_json(program)}})},
-               {"kind", name_of(narration.violation.kind)},
+               {"kind", narration.is_witness ? "witness" : name_of(narration.violation.kind)},
                {"message", narration.violation.message},
                {"where", page_place(narration.violation.where)},
                {"depth", narration.depth},
@@ -124,10 +124,14 @@ std::string script_safe(const json& data) {
 
 }  // namespace
 
+std::string trace_html(const Program& program, const Narration& narration) {
+  return filled_page("page.html", {{"data", script_safe(page_data(program, narration))}});
+}
+
 std::string trace_html(std::string_view trace_file) {
   const Trace trace = read_confirmed_trace(trace_file);
   const Program program = build_program(trace.variant);
-  return filled_page("page.html", {{"data", script_safe(page_data(program, narrate(program, trace)))}});
+  return trace_html(program, narrate(program, trace));
 }
 
 }  // namespace ringcheck

@@ -190,7 +190,9 @@ std::string trace_opening(const Program& program, const Narration& narration, co
       nlohmann::json{{"file", program.variant.files[0].name}, {"params", params_json(program)}});
   std::string out = fmt::format(
       "{} at depth {}: {}\n",
-      style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),
+      narration.is_witness
+          ? style.paint(TextStyle::kGreen, "witness")
+          : style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),
       narration.depth, printable(label));
   if (const std::string note = older_fabric_note(program.variant.fabric); !note.empty())
     out += style.paragraph("  ! ", note, TextStyle::kYellow);
@@ -236,8 +238,10 @@ std::string trace_text(const Program& program, const Narration& narration, const
                                           : fmt::format("Trace of {}{}:\n{}", counted(count, "event"),
                                                         folded ? " (--full shows them all)" : "", events);
   const Violation& violation = narration.violation;
-  out += style.paragraph("  => ", fmt::format("{}: {}", name_of(violation.kind), violation.message),
-                         TextStyle::kRed);
+  out += narration.is_witness
+             ? style.paragraph("  => ", violation.message, TextStyle::kGreen)
+             : style.paragraph("  => ", fmt::format("{}: {}", name_of(violation.kind), violation.message),
+                               TextStyle::kRed);
   if (violation.where.line != 0) {
     out += style.paragraph("     ", fmt::format("{}: {}", file_and_line(program.variant, violation.where),
                                                 trimmed_source(program, violation.where)));

@@ -15,6 +15,7 @@ function requestNote(trace, number) {
 }
 
 function violationOf(trace) {
+  if (trace.kind === "witness") return html("p", {}, html("b", {}, prose(trace.message)));
   return html("p", {class: "alarm"}, html("b", {}, trace.kind), prose(`: ${trace.message}`));
 }
 

@@ -68,14 +68,9 @@ Action define_simulate(CLI::App& app) {
   auto options = std::make_shared<SimulateOptions>();
   app.add_option("FILE", options->file, "The variant")->required()->type_name("");
   add_define_option(app, options->defines, false);
-  app.add_option("--seed", options->runs.seed, "The same seed gives the same runs (default: 1)")
-      ->type_name("N");
   add_count_option(app, "--runs", options->runs.runs, UINT64_MAX - 1, "Stop after this many runs");
-  app.add_option("--seconds", options->seconds, "Stop after this long (default: 10, unless --runs is given)")
-      ->check(CLI::Range(0.001, 1e7).description(""))
-      ->type_name("SECONDS");
-  add_count_option(app, "--max-steps", options->runs.max_steps, UINT32_MAX,
-                   "End a run after this many steps (default: 100,000)");
+  add_run_options(app, options->runs, options->seconds,
+                  "Stop after this long (default: 10, unless --runs is given)");
   app.add_flag("--json", options->show.json, "Print one JSON object, and nothing else");
   add_trace_options(app, options->show);
   return [options] { return run_simulate(*options); };

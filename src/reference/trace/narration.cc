@@ -228,6 +228,14 @@ std::string_view describe(Fate fate) {
 
 Narration narrate(const Program& program, const Trace& trace) { return Narrator(program, true).tell(trace); }
 
+Narration narrate_witness(const Program& program, const Trace& trace, std::string_view reaches) {
+  Narration told = narrate(program, trace);
+  told.is_witness = true;
+  told.violation = {.message = fmt::format("The run {}.", reaches)};
+  told.summary.back() = told.violation.message;
+  return told;
+}
+
 Narration summarize(const Program& program, const Trace& trace) {
   return Narrator(program, false).tell(trace);
 }

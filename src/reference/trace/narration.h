@@ -73,13 +73,18 @@ struct Narration {
   std::vector<RequestStory> requests;
   std::vector<Event> events;
   bool is_too_long = false;  // The trace is packed, and only `summary` tells of its steps.
+  bool is_witness = false;   // It has no violation, and the message of that says what it reaches.
 };
 
 // Replays the trace, unless make_trace() has, and throws as replay() does. `program` is
 // build_program(trace.variant). Thread-safe.
 Narration narrate(const Program& program, const Trace& trace);
 
-// The same without `lanes`, `cells` and `events`, so that its memory does not grow with the literal steps.
+// For a trace that has no violation. `reaches` follows "The run".
+Narration narrate_witness(const Program& program, const Trace& trace, std::string_view reaches);
+
+// The same as narrate() without `lanes`, `cells` and `events`, so that its memory does not grow with the
+// literal steps.
 Narration summarize(const Program& program, const Trace& trace);
 
 }  // namespace ringcheck

@@ -232,6 +232,12 @@ Trace TraceMaker::finish(ViolationKind kind) {
   return finish_trace(semantics_.fabric(), std::move(trace_), kind);
 }
 
+Trace TraceMaker::without_violation() && {
+  trace_.variant = semantics_.fabric().program().variant;
+  trace_.continuation.emplace();
+  return std::move(trace_);
+}
+
 Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind) {
   TraceMaker maker(semantics);
   for (const StepId& id : path) maker({&id, 1}, false);

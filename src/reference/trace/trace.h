@@ -79,6 +79,7 @@ class TraceMaker {
   // The steps that one step of the search stands for, or those that close the trace.
   void operator()(std::span<const StepId> steps, bool closes);
   Trace finish(ViolationKind kind);
+  Trace without_violation() &&;
 
  private:
   const Semantics& semantics_;

@@ -1,0 +1,87 @@
+"""`ringcheck witness`: a good run as text, as a page and as events."""
+import json
+
+import pytest
+from cli_support import ROOT, one_line, run
+
+REPLAY = ROOT / "bench/deep-bugs/standby-replay.ring"
+SMALL = """fabric { loss = 1; } may_abort loss > 0;
+    host tx { mem got: 0..9; } host rx { mem slot[2]: 0..9; } qp link: tx <-> rx; stream messages: 1;
+    process sender on tx {
+      write(link, rx.slot[1], 1, imm = 7, signaled = false);
+      fetch_add(link, rx.slot[0], 2, got, id = 5);
+      if (poll(link) != OK) { cover("failed"); abort; }
+      if (got == 9) { cover("never"); }
+    }
+    process receiver on rx { recv(link); deliver(messages, slot[1]); }
+    cover "added": rx.slot[0] == 2;
+    """
+
+
+@pytest.fixture
+def small(tmp_path):
+    (tmp_path / "a.ring").write_text(SMALL)
+    return tmp_path / "a.ring"
+
+
+def events_of(*arguments):
+    return [json.loads(line) for line in run("witness", *arguments, "--events", "-", status=0).stdout.splitlines()]
+
+
+def test_a_run_that_finishes_logs_each_call_of_each_thread_in_order(small):
+    events = events_of(small)
+    sender, receiver = ({"host": "tx", "thread": "sender"}, {"host": "rx", "thread": "receiver"})
+    assert [event for event in events if event["host"] == "tx"] == [
+        {**sender, "event": "post", "qp": "link", "verb": "write", "remote": "slot[1]", "words": 1, "values": [1],
+         "notice": 7, "id": 0, "signaled": False},
+        {**sender, "event": "post", "qp": "link", "verb": "fetch_add", "remote": "slot[0]", "local": "got",
+         "values": [2], "id": 5, "signaled": True},
+        {**sender, "event": "completion", "qp": "link", "status": "OK", "id": 5}]
+    assert [event for event in events if event["host"] == "rx"] == [
+        {**receiver, "event": "notice", "qp": "link", "value": 7},
+        {**receiver, "event": "delivery", "stream": "messages", "value": 1}]
+
+
+def test_a_run_ends_at_its_cover_even_if_an_abort_follows(small):
+    assert events_of(small, "--cover", "failed")[-1]["status"] != "OK"
+    text = run("witness", small, "--cover", "failed", status=0).stdout
+    assert text.startswith("witness at depth ") and '=> The run reaches the cover "failed".' in text
+    assert "abort" not in text.replace("{ cover(\"failed\"); abort; }", "")
+
+
+def test_a_cover_of_a_state_ends_with_the_write_that_makes_it_true(small):
+    lines = run("witness", small, "--cover", "added", status=0).stdout.splitlines()
+    end = next(index for index, line in enumerate(lines) if "=>" in line)
+    assert "rx.slot[0] = 2" in lines[end - 1]
+
+
+def test_a_good_run_passes_no_violation(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host h { mem x: 0..9; mem y: 0..9; } invariant h.y != 1;
+        qp q: h <-> h; process p on h { x = any(0, 9); assert(x > 7); y = x - 7; send(q, x); poll(q); }""")
+    assert {events_of(tmp_path / "a.ring", "--seed", seed)[0]["notice"] for seed in range(1, 5)} == {9}
+
+
+def test_it_works_at_real_sizes_and_repeats_itself(tmp_path):
+    real = [REPLAY, "-DSLOTS=128", "-DWINDOW=128", "-DMESSAGES=400", "-DFAULTS=2"]
+    delivered = [event["value"] for event in events_of(*real) if event["event"] == "delivery"]
+    assert delivered == list(range(1, 401))
+    for name in "ab":
+        run("witness", *real, "--cover", "a replay", "--html", tmp_path / name, status=0)
+    assert (tmp_path / "a").read_text() == (tmp_path / "b").read_text()
+    assert int(run("witness", *real, "--cover", "a replay", status=0).stdout.split()[3].rstrip(":")) < 30
+    assert '"kind":"witness"' in (tmp_path / "a").read_text()
+
+
+def test_no_run_is_no_proof_and_writes_nothing(small, tmp_path):
+    done = run("witness", small, "--cover", "never", "--seconds", 0.2, "--events", tmp_path / "log", status=3)
+    assert 'random runs reaches the cover "never"' in done.stderr and "`ringcheck check`" in done.stderr
+    assert not done.stdout and not (tmp_path / "log").exists()
+
+
+@pytest.mark.parametrize("flags, message", [
+    (["--cover", "fail"], 'no cover "fail"; it has "failed", "never" and "added"'),
+    (["--html", "-", "--events", "-"], "only one of"),
+    (["--events", "/no/such/folder/log"], "/no/such/folder"),
+])
+def test_bad_input_is_named(small, flags, message):
+    assert message in one_line(run("witness", small, *flags, status=2).stderr)
