@@ -279,7 +279,8 @@ Searched search(const Program& program, const CheckOptions& options,
                 std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
       if (plan.due().is_proof() || plan.is_alone() || plan.is_hunt()) hunt.show(next->early);
-      if (!plan.survey()) hunt.tell(plan.after(*next).news());
+      if (std::vector<std::string> news = plan.after(*next).news(); news != plan.news())
+        hunt.tell(std::move(news));
       if (next->early) progress.forget_finding();
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {

@@ -30,6 +30,18 @@ void recall_too_large(JobVerdict& verdict, const Facts& facts) {
   outcome.cause = too_large.cause;
 }
 
+bool has_met_each_wrap(const JobVerdict& verdict) {
+  const Points& points = verdict.program->points;
+  const std::vector<bool> reached = verdict.reached();
+  bool has_met_one = false;
+  for (uint32_t mod = 0; mod < points.mods.size(); ++mod) {
+    if (!points.mods[mod].feels_wrap || !points.mods[mod].is_computed) continue;
+    if (!reached[points.wrapped(mod)]) return false;
+    has_met_one = true;
+  }
+  return has_met_one;
+}
+
 }  // namespace
 
 LeftOpen left_open_by(const SearchOutcome& outcome) {
@@ -139,7 +151,14 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
   if (lists_kinds() && verdict.is(Verdict::kViolation) && outcome.cause == Cause::kNone)
     doubt_other_kinds(verdict);
   if (!verdict.induction) verdict.induction = facts.induction;
-  if (!verdict.is(Verdict::kSafe) && !verdict.survey) verdict.survey = facts.survey;
+  if (facts.near_wrap && verdict.is(Verdict::kSafe) && !has_met_each_wrap(verdict)) {
+    verdict.withhold(
+        Cause::kLeftOutRuns,
+        "no run has a violation, but none is long enough for its counters to wrap, where they fail");
+  }
+  if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;
+  if (facts.near_wrap && verdict.is(Verdict::kIncomplete))
+    (verdict.survey ? *verdict.survey : verdict.survey.emplace()).near_wrap = facts.near_wrap;
   if (!verdict.is(Verdict::kIncomplete)) return verdict;
   if (outcome.cause == Cause::kDepthLimit && !options.limits.max_depth)
     outcome.reason += ", which `--max-depth` raises";

@@ -72,6 +72,10 @@ struct PriceRequest {
   Recipe program;
 };
 
+struct WrapRequest {
+  Variant written;
+};
+
 struct SurveyRequest {
   Variant written;
 };
@@ -117,7 +121,7 @@ struct PassRequest {
 using ChildRequest =
     std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
                  PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest, ConfirmRequest,
-                 QueuesRequest, PriceRequest, SurveyRequest, InductionRequest>;
+                 QueuesRequest, PriceRequest, SurveyRequest, WrapRequest, InductionRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -162,6 +166,10 @@ uint64_t reply_to(const PriceRequest& request) {
   } catch (const InputError&) {
     return 1;  // The search will meet that limit of the language too.
   }
+}
+
+std::optional<SmallerViolation> reply_to(const WrapRequest& request) {
+  return violation_near_wrap(build_program(request.written));
 }
 
 Survey reply_to(const SurveyRequest& request) { return survey_sizes(build_program(request.written)); }
@@ -297,6 +305,12 @@ uint64_t Errands::price_states(const Search& search) const {
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
   return wire::decode<std::vector<uint8_t>>(ask("sampling runs", bytes_of(SampleRequest{variant, depth})))
+      .value();
+}
+
+std::optional<SmallerViolation> Errands::try_near_wrap(const Variant& written) const {
+  return wire::decode<std::optional<SmallerViolation>>(
+             ask("trying counters near their wrap", bytes_of(WrapRequest{written})))
       .value();
 }
 

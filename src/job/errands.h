@@ -37,6 +37,7 @@ class Errands {
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These take as long as a search.
+  std::optional<SmallerViolation> try_near_wrap(const Variant& written) const;
   Survey survey(const Variant& written) const;
   induction::Attempt induce(const induction::Request& request) const;  // It always runs in a child.
   Confirmed confirm(const Variant& written, const Induction& proof) const;

@@ -51,6 +51,13 @@ struct Tries {
   bool shuns_runs = false;                // Random runs have ended one with a violation that does not stand.
 };
 
+// The job is searched with `any` in place of one parameter.
+struct AnyLength {
+  std::string parameter;
+  uint64_t max_states = 0;
+  std::string before;  // The Facts that it goes back to.
+};
+
 struct Facts {
   enum class Phase : uint8_t {
     kChosen,
@@ -71,9 +78,13 @@ struct Facts {
   Reach given_up;            // and how far the last of them got.
   bool is_piloted = false;
 
+  bool owes_wrap = false;  // It has yet to try its counters near their wrap.
+  std::optional<SmallerViolation> near_wrap;
   std::optional<Survey> survey;
   uint32_t hunts = 0;  // That have begun.
   std::optional<DueHunt> hunt;
+  bool has_tried_any = false;
+  std::optional<AnyLength> any;
   bool has_sized_forms = false;
   std::optional<Induction> induction;  // An attempt that has failed.
 

@@ -15,10 +15,14 @@ Facts facts_in(const Program& job, const PlanNote& note, const PlanOptions& opti
   const auto noted = wire::decode<Facts>(std::string(note.begin(), note.end()));
   if (noted && noted->build == build_id()) return *noted;
   const std::optional<ChosenSteps>& chosen = options.chosen;
+  const bool owes_wrap = rules::begins_near_wrap(job, options);
   return {.build = std::string(build_id()),
           .phase = chosen ? Facts::Phase::kChosen : Facts::Phase::kUsual,
           .caution = {.every_step = chosen && (chosen->every_step || chosen->engine != Engine::kFast)},
-          .alone = std::string(rules::begins_with_survey(job, options) ? rules::kSurveyName : "")};
+          .owes_wrap = owes_wrap,
+          .alone = std::string(owes_wrap                                 ? rules::kWrapName
+                               : rules::begins_with_survey(job, options) ? rules::kSurveyName
+                                                                         : "")};
 }
 
 }  // namespace
@@ -46,13 +50,16 @@ uint64_t JobPlan::expected_states() const {
 }
 
 std::vector<std::string> JobPlan::news() const {
-  return survey() && !has_violation() ? survey_news(*survey()) : std::vector<std::string>();
+  Survey known = survey().value_or(Survey());
+  known.near_wrap = stage_->facts.near_wrap;
+  return has_violation() ? std::vector<std::string>() : survey_news(known);
 }
 
 bool JobPlan::has_random_runs() const {
   const std::optional<Tries>& tries = stage_->facts.tries;
   return stage_->round().due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
-         !stage_->options.exhaustive && !is_alone() && !is_hunt() && !(tries && tries->shuns_runs);
+         !stage_->options.exhaustive && !is_alone() && !is_hunt() && !stage_->facts.any &&
+         !(tries && tries->shuns_runs);
 }
 
 JobPlan::Step JobPlan::take(rules::Turn& turn, std::shared_ptr<const Stage> (*follow)(rules::Turn&)) const {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "job/length/length_round.h"
+#include "language/frontend.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
 #include "report/result.h"
@@ -20,6 +21,26 @@ constexpr uint32_t kDepthOfALargeJob = 2'000'000;
 constexpr uint64_t kLastResortShare = 16;
 constexpr uint64_t kLeastStatesOfLastResort = 100'000;
 
+std::shared_ptr<const Program> program_searched(const std::shared_ptr<const Program>& job,
+                                                const Facts& facts) {
+  if (!facts.any) return job;
+  Variant variant = job->variant;
+  variant.defines[facts.any->parameter] = kAnyLength;
+  return std::make_shared<const Program>(build_program(variant));
+}
+
+PlanOptions options_searched(PlanOptions options, const Facts& facts) {
+  if (!facts.any) return options;
+  options.limits.max_states = facts.any->max_states;
+  options.induces = false;
+  return options;
+}
+
+// Only such a stage has programs that the next can use again.
+const Stage* of_same_job(const Stage* before, const Stage& next) {
+  return before != nullptr && before->facts.any.has_value() == next.facts.any.has_value() ? before : nullptr;
+}
+
 }  // namespace
 
 bool is_induction_switched_on() {
@@ -31,11 +52,13 @@ Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Fac
     : Stage(std::move(job), options, std::move(facts), nullptr) {}
 
 Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts, const Stage* before)
-    : job(std::move(job)),
-      options(options),
+    : submitted(std::move(job)),
+      job(program_searched(submitted, facts)),
+      options(options_searched(options, facts)),
       facts(std::move(facts)),
-      whole_(whole_search(before)),
-      round_(make_round(before)),
+      submitted_options_(options),
+      whole_(whole_search(of_same_job(before, *this))),
+      round_(make_round(of_same_job(before, *this))),
       due_(round_->due()) {
   due_.name = with_values_of(due_.name, this->facts.room.raised);
   if (const std::optional<DueHunt>& hunt = this->facts.hunt) {
@@ -113,6 +136,7 @@ void Stage::set_limits() {
   const bool shortens = facts.phase == Phase::kShorten;
   limits.traces = due_.aim != Search::Aim::kProve ||
                   (facts.proofs.due == Proofs::kCareful && !limits.any_order && searches_whole());
+  limits.traces &= !facts.any;
   if (facts.proofs.opening.states != 0 && facts.room.may_suffice(due_) && !options.exhaustive)
     limits.usual_depth = kDepthOfALargeJob;
   if (shortens) {

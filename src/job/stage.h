@@ -48,9 +48,10 @@ struct PlanOptions {
 class Stage {
  public:
   Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts);
-  Stage with(Facts other) const { return {job, options, std::move(other), this}; }
+  Stage with(Facts other) const { return {submitted, submitted_options_, std::move(other), this}; }
 
-  const std::shared_ptr<const Program> job;
+  const std::shared_ptr<const Program> submitted;
+  const std::shared_ptr<const Program> job;  // These two differ from what was submitted only with Facts::any.
   const PlanOptions options;
   const Facts facts;
 
@@ -88,6 +89,7 @@ class Stage {
   void set_limits();
   void doubt_other_kinds(JobVerdict& verdict) const;
 
+  const PlanOptions submitted_options_;
   const Search whole_;
   const std::shared_ptr<const Round> round_;
   Search due_;

@@ -78,6 +78,7 @@ Program analysed(const Variant& variant) {
     program = lowered(variant, true);
     program.points.mods = std::move(mods);
   }
+  start_near_wraps(program);
   place_remainders(program);
   find_avoidable_ends(program);
   ask_for_each_duty(program);

@@ -479,6 +479,7 @@ struct Points {
     Location where;
     bool is_sink = false;              // It is `mod 1`, and holds nothing.
     bool is_computed = false;          // It gets more than constants and copies of `mod` values.
+    bool feels_wrap = false;           // It is a wide counter, and its wrap can change what some thread does.
     std::vector<uint32_t> lowered_at;  // The points of the statements that may wrap it by hand.
   };
 

@@ -23,13 +23,32 @@ std::string guess_of_states(uint64_t states) {
                      states > kMostTold ? "over " : "", counted(std::min(states, kMostTold), "state"));
 }
 
-Paragraphs told(const SmallerViolation& found) {
-  Paragraphs paragraphs = {fmt::format(
-      "At these smaller sizes it has a violation ({}) at depth {}: {}. That is no verdict on your sizes. "
-      "For its trace, check the variant with those options.",
-      name_of(found.kind), found.depth, options_of_sizes(found.sizes))};
-  paragraphs.insert(paragraphs.end(), found.summary.begin(), found.summary.end());
+// That at smaller sizes is the plainer, if it has both.
+Paragraphs violation_told(const Survey& survey) {
+  const std::optional<SmallerViolation>& found = survey.violation ? survey.violation : survey.near_wrap;
+  if (!found) return {};
+  const std::string what = fmt::format("it has a violation ({}) at depth {}: {}", name_of(found->kind),
+                                       found->depth, options_of_sizes(found->sizes));
+  Paragraphs paragraphs = {
+      survey.violation
+          ? fmt::format("At these smaller sizes {}. That is no verdict on your sizes. For its trace, check "
+                        "the variant "
+                        "with those options.",
+                        what)
+          : fmt::format("If its wide counters start near their wrap, {}. For its trace, check the variant "
+                        "with that option. "
+                        "Values there count from the start, so the wrap comes as a counter reaches {}.",
+                        what, found->sizes.begin()->second)};
+  paragraphs.insert(paragraphs.end(), found->summary.begin(), found->summary.end());
   return paragraphs;
+}
+
+nlohmann::json smaller_json(const SmallerViolation& found) {
+  return {{"sizes", found.sizes},
+          {"kind", name_of(found.kind)},
+          {"depth", found.depth},
+          {"message", found.message},
+          {"summary", found.summary}};
 }
 
 // By the rule of three.
@@ -50,7 +69,7 @@ Paragraphs sentences_of(const Survey& survey, bool has_violation) {
     return {fmt::format("For a trace at smaller sizes, with a violation ({}) at depth {}, check it with {}.",
                         name_of(found->kind), found->depth, options_of_sizes(found->sizes))};
   }
-  Paragraphs paragraphs = found ? told(*found) : Paragraphs();
+  Paragraphs paragraphs = violation_told(survey);
   if (!found && !survey.clean.empty()) {
     paragraphs.push_back(
         fmt::format("A whole search met no violation with {}, which keep the order and the divisibility of "
@@ -81,8 +100,8 @@ std::string options_of_sizes(const nlohmann::json& sizes) {
 }
 
 Paragraphs survey_news(const Survey& survey) {
-  if (survey.violation) return told(*survey.violation);
-  Paragraphs paragraphs;
+  Paragraphs paragraphs = violation_told(survey);
+  if (!paragraphs.empty()) return paragraphs;
   if (survey.is_out_of_reach) {
     paragraphs.push_back(guess_of_states(survey.states) +
                          " That is far beyond the job's limit, so a search may well end `incomplete`.");
@@ -101,13 +120,8 @@ nlohmann::json survey_json(const Survey& survey, bool has_violation) {
                          {"advice", advice_of(survey, has_violation)}};
   if (!survey.length.empty()) json["may_be_any"] = survey.length;
   if (survey.states != 0) json["estimated_states"] = survey.states;
-  if (const std::optional<SmallerViolation>& found = survey.violation) {
-    json["violation"] = {{"sizes", found->sizes},
-                         {"kind", name_of(found->kind)},
-                         {"depth", found->depth},
-                         {"message", found->message},
-                         {"summary", found->summary}};
-  }
+  if (survey.violation) json["violation"] = smaller_json(*survey.violation);
+  if (survey.near_wrap) json["near_wrap"] = smaller_json(*survey.near_wrap);
   return json;
 }
 

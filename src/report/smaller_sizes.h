@@ -25,6 +25,7 @@ struct Survey {
   uint64_t work_per_state = 0;  // Likewise, as Expansion::work.
   std::vector<Sizes> clean;     // Whole searches at these met no violation.
   std::optional<SmallerViolation> violation;
+  std::optional<SmallerViolation> near_wrap;  // Of a copy whose wide counters start there.
   std::string length;            // A parameter for many laps, which could be `any`. Or else it is empty.
   bool is_out_of_reach = false;  // The estimate is far beyond the job's limit of states.
   uint64_t runs = 0;             // Of the longest hunt at the job's own sizes that met no violation,

@@ -25,15 +25,16 @@ def small(tmp_path):
 
 
 def events_of(*arguments):
-    return [json.loads(line) for line in run("witness", *arguments, "--events", "-", status=0).stdout.splitlines()]
+    lines = run("witness", *arguments, "--events", "-", status=0).stdout.splitlines()
+    return [json.loads(line) for line in lines]
 
 
 def test_a_run_that_finishes_logs_each_call_of_each_thread_in_order(small):
     events = events_of(small)
     sender, receiver = ({"host": "tx", "thread": "sender"}, {"host": "rx", "thread": "receiver"})
     assert [event for event in events if event["host"] == "tx"] == [
-        {**sender, "event": "post", "qp": "link", "verb": "write", "remote": "slot[1]", "words": 1, "values": [1],
-         "notice": 7, "id": 0, "signaled": False},
+        {**sender, "event": "post", "qp": "link", "verb": "write", "remote": "slot[1]", "words": 1,
+         "values": [1], "notice": 7, "id": 0, "signaled": False},
         {**sender, "event": "post", "qp": "link", "verb": "fetch_add", "remote": "slot[0]", "local": "got",
          "values": [2], "id": 5, "signaled": True},
         {**sender, "event": "completion", "qp": "link", "status": "OK", "id": 5}]

@@ -21,6 +21,12 @@ def lanes(count, states):
     return [ROOT / "examples/lanes.ring", f"-DLANES={count}", f"-DSTATES={states}", "--exhaustive"]
 
 
+def of_fixed_length(file, folder):
+    """A copy with the same states, whose MESSAGES cannot be `any`. So no job proves every length instead."""
+    (folder / file.name).write_text(file.read_text() + "const HALF_THE_LENGTH = MESSAGES / 2;\n")
+    return folder / file.name
+
+
 def eventually(condition, timeout_s=60):
     """The first true value of condition()."""
     deadline = time.monotonic() + timeout_s

@@ -1,6 +1,6 @@
 """Proofs that go by stretches, on real workers."""
 import pytest
-from local_cluster import ROOT, eventually
+from local_cluster import ROOT, eventually, of_fixed_length
 from worker_support import workers
 
 PORT = 27400
@@ -42,8 +42,8 @@ def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, proof, c
     assert cluster.call(0, f"/jobs/{job}/progress")["levels"] == []
 
 
-def test_one_that_is_cancelled_says_that_it_was_in_a_proof(cluster):
-    job = start_on_all_workers(cluster, [*RING, "-DMESSAGES=1000000"])
+def test_one_that_is_cancelled_says_that_it_was_in_a_proof(cluster, tmp_path):
+    job = start_on_all_workers(cluster, [of_fixed_length(RING[0], tmp_path), *RING[1:], "-DMESSAGES=1000000"])
     cluster.run("cancel", job)
     [result] = cluster.jobs("wait", job)
     assert (result["verdict"], result["method"]) == ("incomplete", "proof")

@@ -4,7 +4,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from local_cluster import RINGCHECK, ROOT, eventually
+from local_cluster import RINGCHECK, ROOT, eventually, of_fixed_length
 from worker_support import start_worker, workers
 
 PORT = 28100
@@ -17,7 +17,8 @@ def test_it_cannot_speak_for_a_member(start_cluster, tmp_path):
     said = []
     threading.Thread(target=said.extend, args=(member.stderr,), daemon=True).start()
     eventually(lambda: len(workers(pair)) == 2)
-    [job] = pair.jobs("submit", ROOT / "examples/credit-ring.ring", "-DMESSAGES=100000000", "--workers", 2)
+    ring = of_fixed_length(ROOT / "examples/credit-ring.ring", tmp_path)
+    [job] = pair.jobs("submit", ring, "-DMESSAGES=100000000", "--workers", 2)
 
     def progress():
         return pair.call(0, f"/jobs/{job['job']}/progress")

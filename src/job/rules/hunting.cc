@@ -5,6 +5,7 @@
 #include "job/rules/turn.h"
 #include "job/sizes/survey.h"
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 #include "report/never_seen.h"
 
 namespace ringcheck::rules {
@@ -51,11 +52,12 @@ uint64_t first_allowance(const Stage& stage) {
   // Its sizes are in its text, so nothing tells how large it is.
   if (!survey || survey->states == 0)
     return stage.facts.proofs.opening.states != 0 && has_real_sizes(*stage.job) ? kBlindHunt : 0;
+  const bool has_bug =
+      survey->violation || (stage.facts.near_wrap && final_progress(*stage.job) >= kLeastWideModulus);
   const uint64_t states =
       std::min(survey->states, 3 * std::min(stage.options.limits.max_states, kMostStatesThatEarn));
-  const uint64_t work =
-      std::min(states * (survey->violation ? kFirstHuntOfAStateWithBug : kFirstHuntOfAState),
-               has_whole_runs(*stage.job) ? kMostFirstHunt : kBlindHunt);
+  const uint64_t work = std::min(states * (has_bug ? kFirstHuntOfAStateWithBug : kFirstHuntOfAState),
+                                 has_whole_runs(*stage.job) ? kMostFirstHunt : kBlindHunt);
   return work < kLeastHunt ? 0 : work;
 }
 
@@ -103,6 +105,19 @@ void note_clean_runs(Turn& turn) {
 
 }  // namespace
 
+// However small it is, since that decides whether it may be called safe.
+bool begins_near_wrap(const Program& job, const PlanOptions& options) {
+  return std::ranges::any_of(job.points.mods, &Points::Mod::feels_wrap) && !options.exhaustive &&
+         !options.chosen && !has_any_length(job) && !job.variant.defines.contains(std::string(kWrapDefine));
+}
+
+bool needs_near_wrap(const Stage& stage) { return stage.facts.owes_wrap; }
+
+void try_near_wrap(Turn& turn) {
+  turn.next.owes_wrap = false;
+  turn.next.near_wrap = turn.errands.try_near_wrap(turn.stage.job->variant);
+}
+
 bool begins_with_survey(const Program& job, const PlanOptions& options) {
   return may_hunt(job, options) && has_real_sizes(job) && is_worth_a_survey(job);
 }
@@ -139,15 +154,7 @@ Move end_hunt(Turn& turn) {
     note_clean_runs(turn);
   }
   turn.next.room.raised = hunt.raised_before;
-  if (!turn.is_stopped && outcome.cause == Cause::kStopPoint) return Move::kGoOn;
-  const Stage after = turn.stage.with(turn.next);
-  JobVerdict verdict = after.cut_short({.cause = outcome.cause,
-                                        .reason = outcome.reason,
-                                        .recoveries = outcome.recoveries,
-                                        .workers = outcome.workers},
-                                       false);
-  verdict.survey = turn.next.survey;
-  return turn.end(std::move(verdict));
+  return !turn.is_stopped && outcome.cause == Cause::kStopPoint ? Move::kGoOn : turn.end_before(turn.next);
 }
 
 }  // namespace ringcheck::rules

@@ -24,6 +24,16 @@ void Turn::forget_outcome() {
   unsettled.reset();
 }
 
+Move Turn::end_before(Facts facts) {
+  const Stage before = stage.with(std::move(facts));
+  has_ended_before = true;
+  return end(before.concluded(before.cut_short({.cause = outcome.cause,
+                                                .reason = outcome.reason,
+                                                .recoveries = outcome.recoveries,
+                                                .workers = outcome.workers},
+                                               false)));
+}
+
 Move Turn::give_up() {
   next.lost_states += outcome.states + kStatesOfACompile;
   next.given_up = {outcome.states, outcome.depth};

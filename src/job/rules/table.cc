@@ -32,6 +32,7 @@ struct Rule {
 constexpr auto kRules = std::to_array<Rule>({
     //                                     What the outcome left open -> the search that closes it.
     {kOutcome, end_hunt},               // Random runs have ended -> the search that they came before.
+    {kOutcome, leave_any_length},       // Some other length has a violation -> the job's own.
     {kOutcome, end_if_stopped},         // A limit on time, a cancel -> none, but a find is replayed.
     {kOutcome, end_if_unsound},         // A check of its own failed -> none.
     {kOutcome, judge_reference},        // What the chosen checker lacks -> it again, or the usual steps.
@@ -87,9 +88,11 @@ struct Preparation {
 
 constexpr auto kPreparations = std::to_array<Preparation>({
     {needs_pilot, fly_pilot},  // Sizes the default bounds.
+    {needs_near_wrap, try_near_wrap, kWrapName, "to try its counters near their wrap"},
     {needs_survey, survey_smaller_sizes, kSurveyName, "to try smaller sizes first"},
     {needs_hunt, begin_hunt},
     {needs_induction, try_induction, "induction", "to try a proof by induction"},
+    {needs_any_length, begin_any_length},
     {needs_long_hunt, begin_long_hunt},
     {needs_weighing, weigh_marks},  // Chooses the reductions of a proof.
 });
@@ -142,7 +145,11 @@ std::shared_ptr<const Stage> follow(Turn& turn) {
       return stage_with(turn.stage, std::move(same));
     }
   }
-  turn.verdict = turn.stage.concluded(std::move(turn.verdict.value()));
+  if (end_any_length(turn) == Move::kGoOn) {
+    turn.verdict.reset();
+    return prepared(stage_with(turn.stage, std::move(turn.next)), turn);
+  }
+  if (!turn.has_ended_before) turn.verdict = turn.stage.concluded(std::move(turn.verdict.value()));
   return nullptr;
 }
 

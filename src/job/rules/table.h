@@ -7,6 +7,7 @@
 
 namespace ringcheck::rules {
 
+inline constexpr std::string_view kWrapName = "wrap";
 inline constexpr std::string_view kSurveyName = "survey";
 
 // Gives the stage that follows, or nothing if the turn's verdict is the job's.

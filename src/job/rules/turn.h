@@ -47,11 +47,14 @@ struct Turn {
   std::optional<JobVerdict> verdict;  // Of the round, and at last of the job.
   bool maybe_stuck = false;           // These two are as in Round::Ends.
   bool speaks_for_larger = false;
+  bool has_ended_before = false;
 
   Move end(JobVerdict last) {
     verdict = std::move(last);
     return Move::kEnd;
   }
+  // For the outcome's cause, but as it stood with those facts. Nothing else is read of the outcome.
+  Move end_before(Facts facts);
   bool shortens() const { return next.phase == Facts::Phase::kShorten; }
   // Leaves it as before any rule, for a search that is made alone.
   void forget_outcome();
@@ -109,7 +112,10 @@ Move judge_reference(Turn& turn);
 Move go_on_with_usual_steps(Turn& turn, std::optional<JobVerdict> verdict);
 
 // hunting.cc
+bool begins_near_wrap(const Program& job, const PlanOptions& options);
 bool begins_with_survey(const Program& job, const PlanOptions& options);
+bool needs_near_wrap(const Stage& stage);
+void try_near_wrap(Turn& turn);
 bool needs_survey(const Stage& stage);
 void survey_smaller_sizes(Turn& turn);
 bool needs_hunt(const Stage& stage);
@@ -122,6 +128,12 @@ Move end_hunt(Turn& turn);
 bool needs_induction(const Stage& stage);
 void try_induction(Turn& turn);
 Move induce_after_forms(Turn& turn);
+
+// any_length.cc
+bool needs_any_length(const Stage& stage);
+void begin_any_length(Turn& turn);
+Move leave_any_length(Turn& turn);
+Move end_any_length(Turn& turn);
 
 // preparations.cc
 bool needs_pilot(const Stage& stage);

@@ -45,6 +45,9 @@ void simplify_flow(const Program& program, Thread& thread);
 // Sets Points::Mod::is_computed. The flow must be simplified.
 void find_computed_mods(Program& program);
 
+// Sets Points::Mod::feels_wrap, and heeds kWrapDefine. The flow must be simplified. Throws InputError.
+void start_near_wraps(Program& program);
+
 // Sets Points::Remainder::statement. The flow must be simplified.
 void place_remainders(Program& program);
 

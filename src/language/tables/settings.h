@@ -14,6 +14,9 @@ namespace ringcheck {
 
 // `-D fabric.NAME=VALUE` overrides a setting, wherever the variant gives it.
 inline constexpr std::string_view kSettingPrefix = "fabric.";
+// Only -D has it. See passes/near_wrap.cc.
+inline constexpr std::string_view kWrapDefine = "fabric.wrap";
+inline constexpr int64_t kLeastWideModulus = 1 << 16;
 
 // Takes out each `-D fabric.NAME.PAIR` that would overrule a new value of `setting` for all queue pairs.
 inline void forget_bounds_of_pairs(std::map<std::string, std::string>& defines, std::string_view setting) {
