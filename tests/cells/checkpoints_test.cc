@@ -185,6 +185,21 @@ TEST_F(CellCheckpoints, DisksThatComeBackLateAreTakenUp) {
   finish(false);
 }
 
+// The leader is still surveying when the images turn up, and the others have soon done all that they can.
+TEST_F(CellCheckpoints, TheAuditWaitsForALeaderThatMustFileTheInitialStateAgain) {
+  group.config.final_progress = 0;
+  begin_with(group, 4);
+  run_to(12'000);
+  group.kill(group.assignment.leader);
+  start_on(cut_power(group), group.assignment.members);
+  for (const MemberId member : group.assignment.members) group.pause(member, 5'000);
+  group.config.tuning.survey_states = 20'000;
+  group.add_members(1);
+  group.assignment.leader = group.assignment.members.back();
+  group.assign();
+  finish(true);
+}
+
 TEST_F(CellCheckpoints, StatesAreNotWrittenAgainAndAgain) {
   group.config.tuning.cell_states = 1 << 18;
   group.config.final_progress = 0;
