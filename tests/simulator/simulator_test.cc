@@ -95,6 +95,16 @@ TEST(Simulator, ProofsByCellsGiveTheAnswersOfLevelsUnderEveryFault) {
     EXPECT_GT(summary.total.counts[what], 0) << what;
 }
 
+TEST(Simulator, ProofsByCellsGoOnFromCheckpointsThroughBlackouts) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 100,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.proofs = true, .cells = true, .blackouts = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  EXPECT_GT(summary.total.counts["cells restored"], 0);
+}
+
 TEST(Simulator, AHuntGivesTheSameRunsAndTraceOnAnyGroupUnderEveryFault) {
   Summary summary = simulate_nights({.first_seed = 1,
                                      .seeds = 100,
