@@ -71,6 +71,8 @@ std::string waiting_progress(const Jobs& jobs) {
   const std::string early =
       jobs[0].value("has_trace", false)
           ? fmt::format("; `ringcheck trace {}` shows a violation", jobs[0].at("job").get<std::string>())
+      : jobs[0].contains("news")
+          ? fmt::format("; `ringcheck status {}` has news", jobs[0].at("job").get<std::string>())
           : "";
   if (running == 0) return "queued" + early;
   const json purpose = jobs[0].value("purpose", json());

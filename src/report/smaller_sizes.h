@@ -6,10 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "base/step_id.h"
 #include "base/violation.h"
 #include "language/smaller_sizes.h"
 
 namespace ringcheck {
+
+// Small steps that may have the same violation at the job's own sizes, if default bounds have this room.
+struct LiftedRun {
+  std::vector<StepId> path;
+  std::map<std::string, uint32_t> room;
+};
 
 // Its trace has replayed, and it stands at those sizes.
 struct SmallerViolation {
@@ -18,6 +25,7 @@ struct SmallerViolation {
   uint64_t depth = 0;
   std::string message;
   std::vector<std::string> summary;
+  std::optional<LiftedRun> lifted;
 };
 
 struct Survey {

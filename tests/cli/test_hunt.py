@@ -123,3 +123,25 @@ def test_an_incomplete_says_early_that_a_proof_is_out_of_reach_and_then_what_the
     text = " ".join(done.stdout.split())
     assert "random runs met no violation" in text
     assert 'Those runs never saw: the cover "wrapping"; a wrap of count; the code at a.ring:8.' in text
+
+
+def test_a_bug_that_needs_no_lap_gets_the_short_trace_of_smaller_sizes(tmp_path):
+    (tmp_path / "a.ring").write_text("""param SLOTS = 128; param MESSAGES = 256; fabric { }
+        host h { mem slot[SLOTS]: bool; } stream messages: MESSAGES;
+        process p on h {
+          var n: 0..MESSAGES;
+          while (n < MESSAGES) {
+            choose {
+              when (s in 0..SLOTS - 1: s == n % SLOTS) { n += 1; deliver(messages, n); slot[s] = true; }
+              when (n == 2) { assert(!slot[1]); }
+            }
+          }
+        }""")
+    done = run("check", tmp_path / "a.ring", "--trace=first", status=1)
+    assert "A run of smaller sizes, repeated at yours, met a violation (assertion)" in one_line(done.stderr)
+    assert "SLOTS=128" in done.stdout.splitlines()[0]
+
+
+def test_the_summary_of_a_long_run_opens_with_the_harm():
+    [result] = run_json("simulate", *REAL_REPLAY, "-DBUG=NO_CLOSE", "--runs=2000", status=1)
+    assert "failed, but landed late" in result["violation"]["summary"][0]

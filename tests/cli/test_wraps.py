@@ -6,7 +6,7 @@ RING = """param MESSAGES = 5; const WRAP = 1 << 32; param SLOTS = 2; fabric { }
     host tx { mem head: mod WRAP; } host rx { mem slot[SLOTS]: 0..MESSAGES; mem tail: mod WRAP; }
     qp link: tx <-> rx; stream messages: MESSAGES;
     process producer on tx {
-      var sent: mod WRAP;
+      var sent: mod WRAP; var count: 0..MESSAGES;
       for (n in 0..MESSAGES - 1) {
         %(room)s
         write(link, rx.slot[n %% SLOTS], n + 1, signaled = false);
@@ -39,6 +39,7 @@ def ring(tmp_path, **changes):
     ({"ready": "taken + 1 <= tail"}, ["-DMESSAGES=400", "-DSLOTS=128", "--max-states=100"]),
     ({"room": "await (sent - head < SLOTS);"}, []),
     ({"room": "await (n < head + SLOTS);"}, []),
+    ({"room": "while (count < n) { count += n - count; } await (count - head < SLOTS);"}, []),
     ({}, ["-DSLOTS=3"]),
 ])
 def test_a_job_whose_counters_fail_at_their_wrap_is_not_safe(tmp_path, changes, flags):

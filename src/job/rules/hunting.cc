@@ -94,6 +94,24 @@ bool raises_room(Turn& turn, DueHunt hunt, const Needs& needs) {
   return true;
 }
 
+// The room that it takes is the job's only if the violation stands.
+void try_lifted(Turn& turn, ViolationKind kind, LiftedRun lifted) {
+  Facts facts = turn.next;
+  for (const auto& [name, value] : lifted.room)
+    facts.room.raised[name] = std::max(facts.room.raised[name], value);
+  if (!can_be_searched(*turn.stage.job, facts.room.raised)) return;
+  const Stage stage = turn.stage.with(std::move(facts));
+  const Search& search = stage.round().due();
+  if (search.aim != Search::Aim::kDecide) return;
+  const auto depth = static_cast<uint32_t>(lifted.path.size());
+  Turn own(stage, {}, turn.errands);
+  if (own.keep(search, {.verdict = Verdict::kViolation,
+                        .violation = {{kind, depth, std::move(lifted.path), false, true}}}))
+    return;
+  turn.next = std::move(own.next);
+  turn.shown = std::move(own.shown);
+}
+
 void note_clean_runs(Turn& turn) {
   if (turn.outcome.runs == 0) return;
   Survey& survey = turn.next.survey ? *turn.next.survey : turn.next.survey.emplace();
@@ -131,6 +149,9 @@ bool needs_survey(const Stage& stage) {
 void survey_smaller_sizes(Turn& turn) {
   Survey& survey = turn.next.survey.emplace(turn.errands.survey(turn.stage.job->variant));
   survey.is_out_of_reach = survey.states / kErrorOfEstimates > turn.stage.options.limits.max_states;
+  if (!survey.violation) return;
+  if (std::optional<LiftedRun> lifted = std::exchange(survey.violation->lifted, {}))
+    try_lifted(turn, survey.violation->kind, *std::move(lifted));
 }
 
 bool needs_hunt(const Stage& stage) { return is_turn_of_hunt(stage, 0) && first_allowance(stage) != 0; }

@@ -9,6 +9,7 @@
 #include "job/final_progress.h"
 #include "job/replay.h"
 #include "job/sizes/estimate.h"
+#include "job/sizes/lifting.h"
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -63,7 +64,7 @@ Bounds ample_room(const Program& copy, const Sizes& sizes) {
 
 // A search by levels gives the shortest trace, if it has the states for that.
 std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& sizes,
-                                             const CountedLevels& proof) {
+                                             const CountedLevels& proof, const Program* lifts_to = nullptr) {
   Bounds room = ample_room(copy, sizes);
   room.merge(all_late_receives(copy));
   const Program searched = with_bounds(copy, room);
@@ -77,8 +78,13 @@ std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& s
   if (!found) return {};
   std::optional<Violated> violated = replay_found(copy, searched, kHasty, *found).violation;
   if (!violated) return {};
-  return SmallerViolation{sizes, violated->kind, violated->depth, std::move(violated->message),
-                          std::move(violated->summary)};
+  return SmallerViolation{
+      sizes,
+      violated->kind,
+      violated->depth,
+      std::move(violated->message),
+      std::move(violated->summary),
+      lifts_to == nullptr ? std::nullopt : lift(*lifts_to, searched, kHasty, *found, room)};
 }
 
 // The largest size, if the variant allows that.
@@ -183,7 +189,7 @@ class Surveyor {
             : static_cast<uint64_t>(std::min<double>(kWorkOfAllCopies, kSlack * work_at(smaller.scale))));
     const CountedLevels& levels = counted.levels;
     if (levels.has_finding || (is_first && !levels.is_whole && smaller.scale <= -kShrinkingForRuns))
-      survey_.violation = violation_in(*copy, smaller.sizes, levels);
+      survey_.violation = violation_in(*copy, smaller.sizes, levels, &written_);
     work_ += levels.work + kWorkOfACompile;
     if (survey_.violation && is_accident(smaller)) {
       survey_.violation.reset();

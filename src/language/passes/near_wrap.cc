@@ -87,19 +87,24 @@ class NearWrap {
     return type_of(given->word);
   }
 
+  // A plain variable that rises, and either does nothing else or has the range of a stream's messages.
   bool is_count(ExprId id) const {
     if (expr(id).op != Op::kVar || declared_type(id).wraps) return false;
     bool rises = false;
+    bool only_rises = true;
     for (const Instruction& at : thread_->code) {
       if (at.variable != expr(id).value) continue;
-      if (at.code != Code::kAssign) return false;
-      const Expr& value = expr(expr(at.value).op == Op::kFit ? expr(at.value).a : at.value);
-      const bool adds = value.op == Op::kAdd && expr(value.a).op == Op::kVar &&
-                        expr(value.a).value == at.variable && expr(value.b).op == Op::kConst;
-      if (!adds && value.op != Op::kConst) return false;
+      const ExprId given = at.code == Code::kAssign ? at.value : id;
+      const Expr& value = expr(expr(given).op == Op::kFit ? expr(given).a : given);
+      const bool adds =
+          value.op == Op::kAdd && expr(value.a).op == Op::kVar && expr(value.a).value == at.variable;
       rises |= adds;
+      only_rises &= expr(adds ? value.b : id).op == Op::kConst || value.op == Op::kConst;
     }
-    return rises;
+    const int64_t high = declared_type(id).high;
+    return rises && (only_rises || std::ranges::any_of(program_.streams, [&](const Stream& stream) {
+                       return high >= stream.messages;
+                     }));
   }
 
   void add_terms(ExprId id, int sign, WrapTerms& terms) const {

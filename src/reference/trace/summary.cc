@@ -163,6 +163,7 @@ Summary::Summary(const Fabric& fabric, const History& history)
 void Summary::remember(const Event& event, uint32_t index) {
   const std::vector<Array>& arrays = fabric_.program().arrays;
   last_step_ = event.step;
+  last_event_ = event.continuation ? last_event_ : index;
   if (!event.failed.empty()) {
     Step& cause = failing_.emplace(index, event).first->second.step;
     cause = cause.kind == StepKind::kCompleteInError ? failed_by_[cause.actor] : cause;
@@ -320,8 +321,25 @@ void Summary::keep_what_was_used(ViolationKind kind, bool step_failed, const std
   }
 }
 
-// In the order of the run. A dead adapter or a failed path is always named.
-std::vector<std::string> Summary::hazards() const {
+// A long run is full of harmless reorderings, and its first fault may be laps away from the harm. So it opens
+// with the harm, whose event this gives, and tells of a reordering only if it has none.
+uint32_t Summary::lead_of_long_run() {
+  using enum Hazard;
+  constexpr uint32_t kEventsOfALongRun = 200;
+  if (last_event_ < kEventsOfALongRun) return kNone;
+  for (const Hazard harm : {kLandedOnNewer, kOverrun, kStale, kRepeated, kRanTwice, kLostWithAdapter}) {
+    const auto found = found_.find(harm);
+    if (found == found_.end() || found->second.text.empty()) continue;
+    for (const Hazard reordering : {kPassedAtomic, kAtomicPassed, kPassedNotice, kOvertook, kFenceLifted})
+      found_.erase(reordering);
+    if (harm == kLandedOnNewer) found_.erase(kReadTooSoon);
+    return found->second.event;
+  }
+  return kNone;
+}
+
+// In the order of the run, after that of the event `lead`. A dead adapter or a failed path is always named.
+std::vector<std::string> Summary::hazards(uint32_t lead) const {
   std::multimap<uint32_t, std::string> kept;
   const auto is_told = [&](const std::string& words) {
     return std::ranges::any_of(kept,
@@ -329,7 +347,7 @@ std::vector<std::string> Summary::hazards() const {
   };
   for (const auto& [hazard, sentence] : found_) {
     if (!sentence.text.empty() && kept.size() < kMaxHazards && !is_told(sentence.text)) {
-      kept.emplace(sentence.event, sentence.text);
+      kept.emplace(sentence.event == lead ? 0 : sentence.event, sentence.text);
     }
   }
   for (const auto& [words, sentence] : lasting_faults_) {
@@ -375,7 +393,7 @@ std::vector<std::string> Summary::sentences(const Violation& violation, const St
   const FalseGuards guards =
       violation.kind == ViolationKind::kStuck ? false_guards(fabric_, last) : FalseGuards();
   keep_what_was_used(violation.kind, step_failed, guards.words);
-  std::vector<std::string> texts = hazards();
+  std::vector<std::string> texts = hazards(lead_of_long_run());
   if (std::string sends = two_sends(); violation.kind == ViolationKind::kDuplicate && !sends.empty()) {
     texts.push_back(std::move(sends));
   }

@@ -135,9 +135,10 @@ class Summary {
   void keep_causes_of_hang();
   void keep_what_was_used(ViolationKind kind, bool step_failed, const std::set<uint32_t>& guarded);
   void explain_failures();
+  uint32_t lead_of_long_run();
   void remember(const Event& event, uint32_t index);
   std::string intrusion(ViolationKind kind, const State& last) const;
-  std::vector<std::string> hazards() const;
+  std::vector<std::string> hazards(uint32_t lead = kNone) const;
   std::string two_sends() const;
   std::string origin_of(uint32_t address) const;
   std::string named(uint32_t number) const;
@@ -153,6 +154,7 @@ class Summary {
   std::map<uint32_t, Holding> holdings_;  // By the address of a lock, since it was last taken.
   std::map<EndId, Step> failed_by_;  // The step that last put each end in error, unless that was a time-out.
   Step last_step_;
+  uint32_t last_event_ = 0;
   Carriers carriers_;
   std::map<Hazard, Sentence> found_;
   std::optional<std::map<Hazard, Sentence>> before_continuation_;
