@@ -53,3 +53,4 @@ An accept before the error and one after it leave the same set, so no pull chang
 ## What the comparisons found
 
 `scripts/compare --late-runs` aims at these rules. Two of its first 288 variants showed that a new rule for dead values depended on the order of the ends, so that the engines counted differently. It now has a pass of its own.
+One of the next 900 showed that the rule missed an abandoned end behind a doorbell, whose error another rule forgets. Neither changed a verdict.

@@ -228,6 +228,16 @@ TEST_P(RandomVariants, EnginesAgreeOnFailedRequests) {
   }
 }
 
+// Both adapters can die, in either order, and the receiver's end is abandoned behind a doorbell.
+TEST(DeadAdapters, EnginesForgetTheirServiceAlike) {
+  const std::string text = R"(fabric { nic_failures = 2; dead_adapter = flushes; cpu = sc; }
+      host a { mem never: bool; } host b { mem never: bool; }
+      qp q: a <-> b { transport = srd; } qp side: a <-> b { path = 1; reliable = true; }
+      service s on a { send(q, 1); send(q, 1); poll(q); await (failed(q)); await (never); }
+      service r on b { recv(q); await (never); } process idle on a { })";
+  EXPECT_EQ(compare_engines(build_program({{{"t.ring", text}}, {}}), 5'000, false).disagreement, "");
+}
+
 TEST_P(RandomVariants, EnginesAgreeOnLateRuns) {
   const Variant variant = random_late_run(3 * GetParam());
   EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "") << variant.files[0].text;

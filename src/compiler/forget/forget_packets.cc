@@ -48,8 +48,9 @@ class PacketForgetter {
   void write_for_service() const {
     const Value sends =
         direction_.has_packets() || direction_.pieces() || direction_.unexecuted() || direction_.orphans();
-    code_.when(rules_.service && (direction_.error() || !codegen_.plan.directions[end_].used) && !sends,
-               [&] { peer_.serving.set(code_, 0); });
+    code_.when(
+        peer_.serving.get(code_) && (direction_.error() || !codegen_.plan.directions[end_].used) && !sends,
+        [&] { peer_.serving.set(code_, rules_.service ? 0 : !peer_is_abandoned()); });
   }
 
  private:

@@ -77,7 +77,7 @@
 //   will get no post and no reset.
 // - That a dead adapter still serves an end: dead if its peer never posts, or is in error for good and has
 //   nothing left to arrive or run. The end has no pool of its own and no doorbell, which its error would
-//   empty.
+//   empty, or else it is abandoned.
 // - That it has yet to stop: dead at an end that is in error for good, and has nothing to lose or to accept.
 // - That a path has failed: dead once no end on it that is not `reliable` has anything under way, may post or
 //   can be reset.

@@ -119,7 +119,7 @@ State without_dead_values(const Plan& plan, const Fabric& fabric, State state) {
     forget_packets(plan, fabric, state, end);
   }
   for (EndId end = 0; end < state.ends.size(); ++end) {
-    forget_service(plan, state, end);
+    forget_service(plan, fabric, state, end);
   }
   for (EndId end = 0; end < state.ends.size(); ++end) {
     forget_queues(plan, fabric, state, end);

@@ -39,7 +39,8 @@ void forget_values(const Plan& plan, const Fabric& fabric, State& state);
 void forget_leftovers(const Plan& plan, const Fabric& fabric, State& state);
 void forget_orders(const Plan& plan, State& state, EndId end);
 void forget_words(const Plan& plan, const Fabric& fabric, State& state);
-void forget_service(const Plan& plan, State& state, EndId id);  // Of the end's dead responder.
+void forget_service(const Plan& plan, const Fabric& fabric, State& state,
+                    EndId id);  // Of the end's dead responder.
 void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId id);
 void forget_faults(const Plan& plan, const Fabric& fabric, State& state);
 

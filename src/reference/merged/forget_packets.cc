@@ -177,11 +177,12 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
   }
 }
 
-void forget_service(const Plan& plan, State& state, EndId id) {
+void forget_service(const Plan& plan, const Fabric& fabric, State& state, EndId id) {
   const EndState& end = state.ends[id];
   const bool is_over = !plan.directions[id].used || (end.error && !is_sending(end));
-  if (plan.dead().ends[id].service && is_over && end.in_flight.empty() && end.pieces.empty() &&
-      end.unexecuted.empty() && end.orphans == 0) {
+  if (state.ends[peer_of(id)].serving && is_over && end.in_flight.empty() && end.pieces.empty() &&
+      end.unexecuted.empty() && end.orphans == 0 &&
+      (plan.dead().ends[id].service || is_abandoned(plan, fabric, state, peer_of(id)))) {
     state.ends[peer_of(id)].serving = false;
   }
 }
