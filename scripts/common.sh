@@ -11,8 +11,8 @@ export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 CCACHE_DEPEND=1
 # The Debian 12 packages that the project uses, by purpose.
 declare -A packages=(
   [build]="g++ cmake ninja-build pkg-config mold llvm-$llvm-dev libboost1.81-dev libcli11-dev
-           libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
-           libgmock-dev libz3-dev etcd-server ccache"
+           libfmt-dev libspdlog-dev libssl-dev libxbyak-dev libxxhash-dev libzstd-dev nlohmann-json3-dev
+           libgtest-dev libgmock-dev libz3-dev etcd-server ccache"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver
     e2fsprogs iproute2 nftables openssl libnss3-tools llvm-19-dev clang-19 libclang-rt-19-dev"

@@ -23,19 +23,20 @@ def cluster(start_shared_cluster):
 
 
 def long_program(folder):
-    """Within the limits of the language, but its analysis takes most of a gigabyte."""
+    """Within the limits of the language, but its analysis takes gigabytes."""
     path = folder / "long.ring"
     path.write_text("fabric { } host h { mem x: 0..3; } process writer on h { x = 1; } "
-                    "process reader on h { %s }" % ("assert(x != 3);" * 6000))
+                    "process reader on h { %s }" % ("assert(x != 3);" * 10_000))
     return path
 
 
 def slow_to_compile(folder):
     """Within the limits of the language, but its search is large, and LLVM takes minutes over it."""
     path = folder / "slow.ring"
-    path.write_text("""fabric { } host h { mem w[64]: 0..3; mem ix[64]: 0..64; }
+    path.write_text("""fabric { } host h { mem w[64]: 0..3; mem ix[64]: 0..64; mem count[3]: mod 1000; }
         process p on h { w[0] = 1; ix[1] = 1; }
-        service counter[3] on h { var n: mod 1000; loop { n += 1; w[2] = n == 0; mfence; } }
+        service counter[i in 3] on h { loop { count[i] += 1; } }
+        invariant h.count[0] + h.count[1] + h.count[2] != h.w[0] + 3000;
         invariant forall (k in 0..3) forall (i in 0..63) forall (j in 0..63)
           h.w[h.ix[i]] < 2 + k % 2 || h.w[h.ix[i]] != h.w[h.ix[j]];""")
     return path

@@ -153,11 +153,10 @@ void Emitter::when(Value condition, const Body& then, const Body& otherwise) {
 Value Emitter::either(Value condition, const std::function<Value()>& then,
                       const std::function<Value()>& otherwise) {
   if (condition.is_constant()) return condition.constant != 0 ? then() : otherwise();
-  const uint32_t joined = function_->cells++;
   when(
-      condition, [&] { add(Opcode::kPass, {then()}, joined); },
-      [&] { add(Opcode::kPass, {otherwise()}, joined); });
-  return add(Opcode::kJoin, {}, joined);
+      condition, [&] { add(Opcode::kPass, {then()}, ir::kJoinCell); },
+      [&] { add(Opcode::kPass, {otherwise()}, ir::kJoinCell); });
+  return add(Opcode::kJoin, {}, ir::kJoinCell);
 }
 
 void Emitter::leave_if(Value condition, Value result) {

@@ -19,6 +19,7 @@ inline constexpr Operand kZero = kFirstConstant;
 enum Array : uint8_t { kState, kCoverage, kOther };
 
 inline constexpr uint32_t kArgumentCell = 0;
+inline constexpr uint32_t kJoinCell = 1;  // Of all kPass and kJoin.
 
 // The comments name the operands, and then `number`.
 enum class Opcode : uint8_t {
@@ -48,13 +49,13 @@ enum class Opcode : uint8_t {
   kSelect,     // A bit and two words.
   kLoad,       // The index of a word; an Array.
   kLoadCell,   // ; a cell.
-  kJoin,       // ; a cell that only kPass sets, in each block that leads here. It begins its block.
+  kJoin,       // ; a cell. It begins its block, and each that leads there ends in a kPass and a jump.
   kLoadTable,  // An index; a table.
   // These have an effect.
   kCall,       // The argument; a function.
   kStore,      // The index of a word, and its value; an Array.
   kStoreCell,  // A value; a cell.
-  kPass,       // A value; a cell. Only a jump follows.
+  kPass,       // A value; a cell.
   kReach,      // A bit; a coverage point.
   kCopy,       // ; the words to copy from kOther to kState.
   // These end a block.
@@ -95,7 +96,7 @@ struct Function {
   std::deque<Block> blocks;
   std::vector<Instruction> instructions;
   std::vector<int64_t> constants = {0};
-  uint32_t cells = 1;
+  uint32_t cells = kJoinCell + 1;
 };
 
 struct Table {

@@ -121,14 +121,14 @@ class LlvmTranslator {
     return LLVMBuildCall2(builder_, signature_, functions_[function], arguments.data(), arguments.size(), "");
   }
 
-  LLVMValueRef pass(uint32_t cell, LLVMValueRef value) {
-    passed_.emplace(cell, std::pair(value, LLVMGetInsertBlock(builder_)));
+  LLVMValueRef pass(const ir::Block* to, LLVMValueRef value) {
+    passed_.emplace(to, std::pair(value, LLVMGetInsertBlock(builder_)));
     return nullptr;
   }
 
-  LLVMValueRef join(uint32_t cell) {
+  LLVMValueRef join(const ir::Block* at) {
     LLVMValueRef joined = LLVMBuildPhi(builder_, word_, "");
-    while (auto side = passed_.extract(cell))
+    while (auto side = passed_.extract(at))
       LLVMAddIncoming(joined, &side.mapped().first, &side.mapped().second, 1);
     return joined;
   }
@@ -176,12 +176,12 @@ class LlvmTranslator {
       case kSelect: return LLVMBuildSelect(builder_, values_[a], wide(b), wide(at.operands[2]), "");
       case kLoad: return LLVMBuildLoad2(builder_, word_, element(at.number, word_, wide(a)), "");
       case kLoadCell: return LLVMBuildLoad2(builder_, word_, cells_[at.number], "");
-      case kJoin: return join(at.number);
+      case kJoin: return join(&block);
       case kLoadTable: return load_from_table(tables_[at.number], wide(a));
       case kCall: return call(at.number, wide(a));
       case kStore: return LLVMBuildStore(builder_, wide(b), element(at.number, word_, wide(a)));
       case kStoreCell: return LLVMBuildStore(builder_, wide(a), cells_[at.number]);
-      case kPass: return pass(at.number, wide(a));
+      case kPass: return pass(block.targets[0], wide(a));
       case kReach: return reach(a, at.number);
       case kCopy: return LLVMBuildMemCpy(builder_, array(ir::kState), 8, array(ir::kOther), 8, constant(int64_t{8} * at.number));
       case kJump: return LLVMBuildBr(builder_, target(0));
@@ -209,8 +209,8 @@ class LlvmTranslator {
   std::vector<LLVMValueRef> values_;
   std::vector<LLVMBasicBlockRef> blocks_;
   std::vector<LLVMValueRef> cells_;
-  std::multimap<uint32_t, std::pair<LLVMValueRef, LLVMBasicBlockRef>>
-      passed_;  // By cell, until it is joined.
+  std::multimap<const ir::Block*, std::pair<LLVMValueRef, LLVMBasicBlockRef>>
+      passed_;  // By the block that joins it.
 };
 
 }  // namespace

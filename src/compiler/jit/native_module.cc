@@ -53,13 +53,13 @@ LLVMTargetMachineRef host_machine() {
 // LLVM's time grows with the square of a function's length, and with its variables times its blocks. These
 // counts are the same on every machine. Either limit is some minutes' work.
 bool is_too_long_for_llvm(const ir::Module& module) {
-  constexpr uint64_t kMostSquaredLength = 2'000'000'000'000;
+  constexpr uint64_t kMostSquaredLength = 4'000'000'000'000;
   constexpr uint64_t kMostVariablesTimesBlocks = 4'000'000'000;
   uint64_t squared_length = 0;
   uint64_t variables_times_blocks = 0;
   for (const ir::Function& function : module.functions) {
     squared_length += function.instructions.size() * function.instructions.size();
-    variables_times_blocks += function.cells * function.blocks.size();
+    variables_times_blocks += function.cells * function.blocks_in_order().size();
   }
   return squared_length > kMostSquaredLength || variables_times_blocks > kMostVariablesTimesBlocks;
 }

@@ -3,40 +3,62 @@
 #include "compiler/jit/quick_code.h"
 
 #include <algorithm>
-#include <bit>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "compiler/jit/value_uses.h"
-#include "compiler/jit/x86.h"
+
+#define XBYAK_NO_OP_NAMES
+#include <xbyak/xbyak.h>
 
 namespace ringcheck::compiler {
 namespace {
 
+namespace x86 = Xbyak::util;
+using Assembler = Xbyak::CodeGenerator;
+using Label = Xbyak::Label;
+using Register = Xbyak::Reg64;
 using ir::Opcode;
 using ir::Operand;
-using x86::Label;
-using x86::Location;
-using x86::Register;
-using enum x86::Register;
 
-constexpr std::array kArrayRegisters = {kRbx, kRbp, kR12};
-// A call may overwrite these. kRax, kRcx and kRdx hold nothing from one instruction to the next.
-constexpr std::array kValueRegisters = {kRsi, kRdi, kR8, kR9, kR10, kR11};
+constexpr std::array kArrayRegisters = {x86::rbx, x86::rbp, x86::r12};
+// A call may overwrite these. rax, rcx and rdx hold nothing from one instruction to the next.
+constexpr std::array kValueRegisters = {x86::rsi, x86::rdi, x86::r8, x86::r9, x86::r10, x86::r11};
 constexpr uint32_t kNoSlot = UINT32_MAX;
 constexpr uint32_t kMostSlots = 1 << 17;
 
+// What goes by the flags of one comparison.
+struct Flags {
+  void (Assembler::*set_byte)(const Xbyak::Operand&);
+  void (Assembler::*move)(const Xbyak::Reg&, const Xbyak::Operand&);
+  void (Assembler::*jump_unless)(const Label&, Assembler::LabelType);
+};
+constexpr auto kFlagsOfComparison = std::to_array<Flags>({
+    {&Assembler::sete, &Assembler::cmove, &Assembler::jne},
+    {&Assembler::setne, &Assembler::cmovne, &Assembler::je},
+    {&Assembler::setl, &Assembler::cmovl, &Assembler::jge},
+    {&Assembler::setle, &Assembler::cmovle, &Assembler::jg},
+    {&Assembler::setb, &Assembler::cmovb, &Assembler::jae},
+});
+
+// It only makes bytes, which run elsewhere.
+struct HeapAllocator final : Xbyak::Allocator {
+  bool useProtect() const override { return false; }
+};
+
 struct ModuleCode {
   explicit ModuleCode(const ir::Module& of)
-      : module(of),
-        functions(code.new_labels(of.functions.size())),
-        tables(code.new_labels(of.tables.size())) {}
+      : module(of), functions(of.functions.size()), tables(of.tables.size()) {
+    code.setDefaultJmpNEAR(true);
+  }
 
   const ir::Module& module;
-  x86::Assembler code;
-  Label functions;  // Each takes its argument in kRdx.
-  Label tables;
-  Label copier = code.new_labels(1);
+  HeapAllocator allocator;
+  Assembler code{Xbyak::DEFAULT_MAX_CODE_SIZE, Xbyak::AutoGrow, &allocator};
+  std::vector<Label> functions;  // Each takes its argument in rdx.
+  std::vector<Label> tables;
+  Label copier;
 };
 
 class FunctionCompiler {
@@ -46,42 +68,41 @@ class FunctionCompiler {
         code_(whole.code),
         function_(function),
         uses_(function),
-        blocks_(code_.new_labels(function.blocks.size())),
-        exit_(code_.new_labels(1)),
+        labels_(function.blocks.size()),
         held_on_entry_(function.blocks.size(), nothing_held()),
         slot_of_(function.instructions.size(), kNoSlot),
         slots_freed_after_(uses_.blocks.size()),
         slots_(function.cells) {}
 
   void compile() {
-    code_.bind(whole_.functions + function_.number);
-    code_.compute_constant(x86::kSubtract, kRsp, 0);
-    const uint32_t frame_at = code_.size();
-    code_.store(slot(ir::kArgumentCell), kRdx);
+    code_.L(whole_.functions[function_.number]);
+    code_.sub(x86::rsp, INT32_MAX);  // Until the frame's size is known.
+    const size_t frame_at = code_.getSize() - sizeof(int32_t);
+    code_.mov(slot(ir::kArgumentCell), x86::rdx);
     for (size_t index = 0; index < uses_.blocks.size(); ++index) {
-      next_ = index + 1 < uses_.blocks.size() ? label_of(uses_.blocks[index + 1]) : exit_;
+      next_ = index + 1 < uses_.blocks.size() ? &label_of(uses_.blocks[index + 1]) : &exit_;
       compile_block(*uses_.blocks[index]);
       free_slots_.insert(free_slots_.end(), slots_freed_after_[index].begin(),
                          slots_freed_after_[index].end());
     }
     if (slots_ > kMostSlots) ir::refuse_as_too_long();
-    const auto frame = static_cast<int32_t>(8 * (slots_ | 1U));  // With the return address, a multiple of 16.
-    code_.patch(frame_at, frame);
-    code_.bind(exit_);
-    code_.compute_constant(x86::kAdd, kRsp, frame);
-    code_.leave();
+    const uint32_t frame = 8 * (slots_ | 1U);  // With the return address, a multiple of 16.
+    code_.rewrite(frame_at, frame, sizeof(int32_t));
+    code_.L(exit_);
+    code_.add(x86::rsp, frame);
+    code_.ret();
   }
 
  private:
   using Held = std::array<Operand, kValueRegisters.size()>;  // kZero stands for nothing.
 
   static Held nothing_held() {
-    Held held;
+    Held held{};
     held.fill(ir::kZero);
     return held;
   }
-  static Location slot(uint32_t number) { return {kRsp, static_cast<int32_t>(8 * number)}; }
-  Label label_of(const ir::Block* block) const { return blocks_ + block->number; }
+  static Xbyak::Address slot(uint32_t number) { return x86::qword[x86::rsp + size_t{8} * number]; }
+  Label& label_of(const ir::Block* block) { return labels_[block->number]; }
 
   // Such a comparison is made by its one user, which takes the flags.
   bool is_put_off(Operand value) const {
@@ -92,7 +113,7 @@ class FunctionCompiler {
   }
 
   void compile_block(const ir::Block& block) {
-    code_.bind(label_of(&block));
+    code_.L(label_of(&block));
     held_ = held_on_entry_[block.number];
     for (const Operand value : block.code) {
       const ir::Instruction& at = function_.instructions[value];
@@ -111,40 +132,43 @@ class FunctionCompiler {
         define(value, compile_value(at));
       }
     }
-    code_.trap();
+    code_.ud2();
   }
 
-  // Registers and slots.
+  // Registers and slots. None of this changes the flags.
 
   size_t holder_of(Operand value) const { return std::ranges::find(held_, value) - held_.begin(); }
 
-  // A constant goes to `spare`.
-  Location locate(Operand value, Register spare) {
+  Register in_register(Operand value, const Register& spare) {
     if (ir::is_constant(value)) {
-      code_.load_constant(spare, function_.constant(value));
-      return spare;
+      code_.mov(spare, function_.constant(value));
+    } else if (const size_t holder = holder_of(value); holder < held_.size()) {
+      return kValueRegisters[holder];
+    } else {
+      code_.mov(spare, slot(slot_of_[value]));
     }
-    const size_t holder = holder_of(value);
-    return holder < held_.size() ? kValueRegisters[holder] : slot(slot_of_[value]);
+    return spare;
   }
 
-  Register in_register(Operand value, Register spare) {
-    const Location at = locate(value, spare);
-    if (at.is_memory) code_.load(spare, at);
-    return at.is_memory ? spare : at.base;
+  void load(const Register& to, Operand value) {
+    if (const Register from = in_register(value, to); from != to) code_.mov(to, from);
   }
-
-  void load(Register to, Operand value) { code_.load(to, locate(value, to)); }
 
   std::optional<int32_t> small_constant(Operand value) const {
     if (!ir::is_constant(value) || !std::in_range<int32_t>(function_.constant(value))) return {};
     return function_.constant(value);
   }
 
-  void save(Operand value, Register from) {
+  // `write` gets a small constant, or a register.
+  void with_source(Operand value, const auto& write) {
+    const auto constant = small_constant(value);
+    constant ? write(*constant) : write(in_register(value, x86::rcx));
+  }
+
+  void save(Operand value, const Register& from) {
     if (value == ir::kZero || slot_of_[value] != kNoSlot) return;
     if (free_slots_.empty()) free_slots_.push_back(slots_++);
-    code_.store(slot(slot_of_[value] = free_slots_.back()), from);
+    code_.mov(slot(slot_of_[value] = free_slots_.back()), from);
     free_slots_.pop_back();
   }
 
@@ -156,7 +180,7 @@ class FunctionCompiler {
     if (slot_of_[value] != kNoSlot) free_slots_.push_back(slot_of_[value]);
   }
 
-  // For a result, which may be written before the operands are read. It leaves the flags alone.
+  // For a result, which may be written before the operands are read.
   Register free_register() {
     size_t holder = holder_of(ir::kZero);
     if (holder == held_.size()) {
@@ -177,7 +201,7 @@ class FunctionCompiler {
     return to;
   }
 
-  void define(Operand value, Register in) {
+  void define(Operand value, const Register& in) {
     held_[std::ranges::find(kValueRegisters, in) - kValueRegisters.begin()] = value;
     if (const ValueUses::OfValue& uses = uses_.values[value]; uses.leaves_block()) {
       save(value, in);
@@ -192,73 +216,76 @@ class FunctionCompiler {
 
   // Instructions.
 
-  Location word_at(uint32_t array, Operand index) {
-    if (const auto constant = small_constant(index)) return {kArrayRegisters[array], 8 * *constant};
-    return {kArrayRegisters[array], 0, in_register(index, kRax), 3};
+  Xbyak::Address word_at(uint32_t array, Operand index) {
+    if (const auto constant = small_constant(index))
+      return x86::qword[kArrayRegisters[array] + int64_t{8} * *constant];
+    return x86::qword[kArrayRegisters[array] + in_register(index, x86::rax) * 8];
   }
 
-  void compute(x86::Arithmetic how, Register to, Operand with) {
-    const auto constant = small_constant(with);
-    constant ? code_.compute_constant(how, to, *constant) : code_.compute(how, to, locate(with, kRcx));
+  const Flags& compare(const ir::Instruction& at) {
+    const Register left = in_register(at.operands[0], x86::rax);
+    with_source(at.operands[1], [&](const auto& right) { code_.cmp(left, right); });
+    return kFlagsOfComparison[static_cast<size_t>(at.op)];
   }
 
-  x86::Condition compare(const ir::Instruction& at) {
-    constexpr std::array kConditions = {x86::kIfEqual, x86::kIfNotEqual, x86::kIfLess, x86::kIfLessOrEqual,
-                                        x86::kIfBelow};
-    compute(x86::kCompare, in_register(at.operands[0], kRax), at.operands[1]);
-    return kConditions[static_cast<size_t>(at.op)];
-  }
-
-  // Sets the flags, and is that use of the bit.
-  x86::Condition test(Operand bit) {
+  // It is that use of the bit.
+  const Flags& test(Operand bit) {
     const ir::Instruction at = is_put_off(bit)
                                    ? function_.instructions[bit]
                                    : ir::Instruction{Opcode::kNotEqual, {bit, ir::kZero, ir::kZero}};
-    const x86::Condition condition = compare(at);
+    const Flags& flags = compare(at);
     for (const Operand operand : at.operands) release(operand);
-    return condition;
-  }
-
-  Register arithmetic(x86::Arithmetic how, Operand a, Operand b) {
-    const Register to = register_with(a);
-    compute(how, to, b);
-    return to;
-  }
-
-  Register shift(x86::Shift how, Operand a, Operand by) {
-    const Register to = register_with(a);
-    if (ir::is_constant(by)) {
-      code_.shift(how, to, function_.constant(by));
-    } else {
-      load(kRcx, by);
-      code_.shift_by_rcx(how, to);
-    }
-    return to;
+    return flags;
   }
 
   // The instructions that write over their first operand.
   std::optional<Register> update(const ir::Instruction& at) {
-    const auto [a, b, unused] = at.operands;
+    const Operand a = at.operands[0];
+    const Operand b = at.operands[1];
+    const auto compute = [&](const auto& write) {
+      const Register to = register_with(a);
+      with_source(b, [&](const auto& from) { write(to, from); });
+      return to;
+    };
+    const auto shift = [&](const auto& write) {
+      const Register to = register_with(a);
+      if (!ir::is_constant(b)) load(x86::rcx, b);
+      ir::is_constant(b) ? write(to, static_cast<int>(function_.constant(b) & 63)) : write(to, x86::cl);
+      return to;
+    };
     // clang-format off
     switch (at.op) {
-      case Opcode::kAdd: return arithmetic(x86::kAdd, a, b);
-      case Opcode::kSubtract: return arithmetic(x86::kSubtract, a, b);
-      case Opcode::kAnd: case Opcode::kBoth: return arithmetic(x86::kAnd, a, b);
-      case Opcode::kOr: case Opcode::kEither: return arithmetic(x86::kOr, a, b);
-      case Opcode::kXor: case Opcode::kNot: return arithmetic(x86::kXor, a, b);
-      case Opcode::kMultiply: return multiply(a, b);
-      case Opcode::kShiftLeft: return shift(x86::kLeft, a, b);
-      case Opcode::kShiftRight: return shift(x86::kRight, a, b);
-      case Opcode::kShiftSigned: return shift(x86::kRightSigned, a, b);
+      case Opcode::kAdd: return compute([&](auto to, auto from) { code_.add(to, from); });
+      case Opcode::kSubtract: return compute([&](auto to, auto from) { code_.sub(to, from); });
+      case Opcode::kAnd: case Opcode::kBoth: return compute([&](auto to, auto from) { code_.and_(to, from); });
+      case Opcode::kOr: case Opcode::kEither: return compute([&](auto to, auto from) { code_.or_(to, from); });
+      case Opcode::kXor: case Opcode::kNot: return compute([&](auto to, auto from) { code_.xor_(to, from); });
+      case Opcode::kMultiply: return compute([&](auto to, auto from) { multiply(to, from); });
+      case Opcode::kShiftLeft: return shift([&](auto to, auto by) { code_.shl(to, by); });
+      case Opcode::kShiftRight: return shift([&](auto to, auto by) { code_.shr(to, by); });
+      case Opcode::kShiftSigned: return shift([&](auto to, auto by) { code_.sar(to, by); });
       default: return {};
     }
     // clang-format on
   }
 
-  Register multiply(Operand a, Operand b) {
-    const Register to = register_with(a);
-    code_.multiply(to, locate(b, kRcx));
-    return to;
+  void multiply(const Register& to, const Register& by) { code_.imul(to, by); }
+  void multiply(const Register& to, int32_t by) { code_.imul(to, to, by); }
+
+  void load_from_table(const Register& to, uint32_t table, Operand index) {
+    const uint32_t bytes = whole_.module.tables[table].entry_bytes;
+    code_.lea(x86::rax, x86::ptr[x86::rip + whole_.tables[table]]);
+    const Xbyak::Address entry =
+        Xbyak::AddressFrame(8 * bytes)[x86::rax + in_register(index, x86::rcx) * static_cast<int>(bytes)];
+    bytes < 4 ? code_.movzx(to, entry) : code_.mov(to.changeBit(static_cast<int>(8 * bytes)), entry);
+  }
+
+  // Leaves the quotient in rax and the remainder in rdx.
+  void divide(Operand dividend, Operand divisor, bool is_signed) {
+    load(x86::rax, dividend);
+    const Register by = in_register(divisor, x86::rcx);
+    is_signed ? code_.cqo() : code_.xor_(x86::edx, x86::edx);
+    is_signed ? code_.idiv(by) : code_.div(by);
   }
 
   // The other instructions with no effect, but for kSelect.
@@ -266,29 +293,27 @@ class FunctionCompiler {
     const auto [a, b, unused] = at.operands;
     const Register to = free_register();
     if (is_comparison(at.op)) {
-      code_.load_condition(compare(at), to);
+      (code_.*compare(at).set_byte)(x86::al);
+      code_.movzx(to, x86::al);
     } else if (at.op == Opcode::kLoad) {
-      code_.load(to, word_at(at.number, a));
+      code_.mov(to, word_at(at.number, a));
     } else if (at.op == Opcode::kLoadCell || at.op == Opcode::kJoin) {
-      code_.load(to, slot(at.number));
+      code_.mov(to, slot(at.number));
     } else if (at.op == Opcode::kLoadTable) {
-      const uint32_t bytes = whole_.module.tables[at.number].entry_bytes;
-      code_.load_address_in_rax(whole_.tables + at.number);
-      code_.load_narrow(to, Location(kRax, 0, in_register(a, kRcx), std::countr_zero(bytes)), bytes);
+      load_from_table(to, at.number, a);
     } else if (at.op == Opcode::kTrailingZeros) {
-      code_.count_trailing_zeros(to, locate(a, kRax));
+      code_.bsf(to, in_register(a, x86::rax));
     } else {
-      load(kRax, a);
-      code_.divide_rax(locate(b, kRcx), at.op == Opcode::kDivideSigned);
-      code_.load(to, at.op == Opcode::kRemainder ? kRdx : kRax);
+      divide(a, b, at.op == Opcode::kDivideSigned);
+      code_.mov(to, at.op == Opcode::kRemainder ? x86::rdx : x86::rax);
     }
     return to;
   }
 
   Register select(Operand bit, Operand if_set, Operand if_not) {
-    const x86::Condition condition = test(bit);
+    const Flags& flags = test(bit);
     const Register to = register_with(if_not);
-    code_.load_if(condition, to, locate(if_set, kRcx));
+    (code_.*flags.move)(to, in_register(if_set, x86::rcx));
     return to;
   }
 
@@ -300,18 +325,17 @@ class FunctionCompiler {
     return *result;
   }
 
-  void store(Location to, Operand value) {
-    const auto constant = small_constant(value);
-    constant ? code_.store_constant(to, *constant) : code_.store(to, in_register(value, kRcx));
+  void store(const Xbyak::Address& to, Operand value) {
+    with_source(value, [&](const auto& from) { code_.mov(to, from); });
   }
 
   void call(Operand result, const ir::Instruction& at) {
-    load(kRdx, at.operands[0]);
+    load(x86::rdx, at.operands[0]);
     release(at.operands[0]);
     give_up_registers();
-    code_.call(whole_.functions + at.number);
+    code_.call(whole_.functions[at.number]);
     if (uses_.values[result].count == 0) return;
-    code_.load(kValueRegisters[0], kRax);
+    code_.mov(kValueRegisters[0], x86::rax);
     define(result, kValueRegisters[0]);
   }
 
@@ -320,14 +344,14 @@ class FunctionCompiler {
     if (at.op == Opcode::kStore) {
       store(word_at(at.number, a), b);
     } else if (at.op == Opcode::kReach) {
-      const Location flag(kArrayRegisters[ir::kCoverage], static_cast<int32_t>(at.number));
-      small_constant(a) == 1 ? code_.set_byte(flag) : code_.or_byte(flag, in_register(a, kRax));
+      const Xbyak::Address flag = x86::byte[kArrayRegisters[ir::kCoverage] + at.number];
+      small_constant(a) == 1 ? code_.mov(flag, 1) : code_.or_(flag, in_register(a, x86::rax).cvt8());
     } else if (at.op == Opcode::kCopy) {
       give_up_registers();
-      code_.load(kRdi, kArrayRegisters[ir::kState]);
-      code_.load(kRsi, kArrayRegisters[ir::kOther]);
-      code_.load_constant(kRdx, int64_t{8} * at.number);
-      code_.call_through(whole_.copier);
+      code_.mov(x86::rdi, kArrayRegisters[ir::kState]);
+      code_.mov(x86::rsi, kArrayRegisters[ir::kOther]);
+      code_.mov(x86::rdx, size_t{8} * at.number);
+      code_.call(x86::ptr[x86::rip + whole_.copier]);
     } else {
       store(slot(at.number), a);
     }
@@ -335,47 +359,45 @@ class FunctionCompiler {
     release(b);
   }
 
-  void go_to(Label label) {
-    if (label != next_) code_.jump(label);
+  void go_to(const Label& label) {
+    if (&label != next_) code_.jmp(label);
   }
 
-  // A binary search for the value in kRax.
-  void dispatch(std::span<const std::pair<int64_t, Label>> cases, Label otherwise) {
-    if (cases.empty()) return code_.jump(otherwise);
+  // A binary search for the value in rax.
+  void dispatch(std::span<const std::pair<int64_t, const ir::Block*>> cases, const Label& otherwise) {
+    if (cases.empty()) return code_.jmp(otherwise);
     const size_t middle = cases.size() / 2;
-    const Label lower = middle == 0 ? otherwise : code_.new_labels(1);
-    code_.load_constant(kRcx, cases[middle].first);
-    code_.compute(x86::kCompare, kRax, kRcx);
-    code_.jump_if(x86::kIfEqual, cases[middle].second);
-    code_.jump_if(x86::kIfLess, lower);
+    Label lower;
+    code_.mov(x86::rcx, cases[middle].first);
+    code_.cmp(x86::rax, x86::rcx);
+    code_.je(label_of(cases[middle].second));
+    code_.jl(middle == 0 ? otherwise : lower);
     dispatch(cases.subspan(middle + 1), otherwise);
     if (middle == 0) return;
-    code_.bind(lower);
+    code_.L(lower);
     dispatch(cases.first(middle), otherwise);
   }
 
   void end_block(const ir::Block& block, const ir::Instruction& at) {
-    if (at.op == Opcode::kJump) return go_to(label_of(block.targets[0]));
-    if (at.op == Opcode::kBranch) {
-      code_.jump_if(opposite(test(at.operands[0])), label_of(block.targets[1]));
-      return go_to(label_of(block.targets[0]));
-    }
-    load(kRax, at.operands[0]);
+    if (at.op == Opcode::kBranch)
+      (code_.*test(at.operands[0]).jump_unless)(label_of(block.targets[1]), Assembler::T_NEAR);
+    if (at.op == Opcode::kBranch || at.op == Opcode::kJump) return go_to(label_of(block.targets[0]));
+    load(x86::rax, at.operands[0]);
     release(at.operands[0]);
     if (at.op == Opcode::kReturn) return go_to(exit_);
-    std::vector<std::pair<int64_t, Label>> cases;
-    for (const int64_t value : block.cases) cases.emplace_back(value, label_of(block.targets[cases.size()]));
+    std::vector<std::pair<int64_t, const ir::Block*>> cases;
+    for (const int64_t value : block.cases) cases.emplace_back(value, block.targets[cases.size()]);
     std::ranges::sort(cases);
     dispatch(cases, label_of(block.targets.back()));
   }
 
   ModuleCode& whole_;
-  x86::Assembler& code_;
+  Assembler& code_;
   const ir::Function& function_;
-  ValueUses uses_;  // The count of a value that stays in its block is of the uses that are left.
-  const Label blocks_;
-  const Label exit_;
-  Label next_ = 0;  // Of the code that follows this block's.
+  ValueUses uses_;             // The count of a value that stays in its block is of the uses that are left.
+  std::vector<Label> labels_;  // By a block's number.
+  Label exit_;
+  const Label* next_ = nullptr;  // Of the code that follows this block's.
   Held held_{};
   std::vector<Held> held_on_entry_;  // By a block's number.
   std::vector<uint32_t> slot_of_;
@@ -385,38 +407,39 @@ class FunctionCompiler {
 };
 
 // What makes the function a NativeFunction.
-void write_entry(x86::Assembler& code, Label function) {
-  constexpr std::array kParameters = {kRdi, kRsi, kRcx};
+void write_entry(Assembler& code, const Label& function) {
+  constexpr std::array kParameters = {x86::rdi, x86::rsi, x86::rcx};
   for (size_t array = 0; array < kArrayRegisters.size(); ++array) {
     code.push(kArrayRegisters[array]);
-    code.load(kArrayRegisters[array], kParameters[array]);
+    code.mov(kArrayRegisters[array], kParameters[array]);
   }
   code.call(function);
   for (size_t array = kArrayRegisters.size(); array-- > 0;) code.pop(kArrayRegisters[array]);
-  code.leave();
+  code.ret();
 }
 
 }  // namespace
 
 QuickCode compile_quickly(const ir::Module& module) {
   ModuleCode whole(module);
-  x86::Assembler& code = whole.code;
-  code.bind(whole.copier);
-  code.data(0, sizeof(void*));
+  Assembler& code = whole.code;
+  code.L(whole.copier);
+  code.dq(0);
   std::map<std::string, uint32_t> entries;
   for (const ir::Function& function : module.functions) {
     if (!function.name.empty()) {
-      entries[function.name] = code.size();
-      write_entry(code, whole.functions + function.number);
+      entries[function.name] = code.getSize();
+      write_entry(code, whole.functions[function.number]);
     }
     FunctionCompiler(whole, function).compile();
   }
   for (uint32_t number = 0; number < module.tables.size(); ++number) {
-    code.bind(whole.tables + number);
+    code.L(whole.tables[number]);
     for (const uint64_t entry : module.tables[number].entries)
-      code.data(entry, module.tables[number].entry_bytes);
+      code.db(entry, module.tables[number].entry_bytes);
   }
-  return {code.finish(), std::move(entries)};
+  code.ready();
+  return {{code.getCode<const char*>(), code.getSize()}, std::move(entries)};
 }
 
 }  // namespace ringcheck::compiler
