@@ -10,17 +10,11 @@ namespace ringcheck {
 namespace {
 
 std::vector<bool> find_waits(const Program& program, const Thread& thread) {
+  const std::vector<bool> is_later = later_steps_of_guards(thread);
   std::vector<bool> waits(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& instruction = thread.code[pc];
-    waits[pc] = is_test(instruction.code) && retries_if_false(program, thread, instruction);
-  }
-  for (const Instruction& instruction : thread.code) {
-    if (instruction.in_guard && is_step(instruction.code) && instruction.code != Code::kChoose) {
-      for (const Pc later : next_steps(thread, instruction.next, true)) {
-        waits[later] = false;
-      }
-    }
+    waits[pc] = !is_later[pc] && is_test(instruction.code) && retries_if_false(program, thread, instruction);
   }
   return waits;
 }
@@ -161,6 +155,15 @@ std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
     return !outside && !is_step(code);
   });
   return steps;
+}
+
+std::vector<bool> later_steps_of_guards(const Thread& thread) {
+  std::vector<bool> is_later(thread.code.size());
+  for (const Instruction& at : thread.code) {
+    if (!at.in_guard || !is_step(at.code) || at.code == Code::kChoose) continue;
+    for (const Pc later : next_steps(thread, at.next, true)) is_later[later] = true;
+  }
+  return is_later;
 }
 
 std::vector<Pc> first_steps(const Thread& thread, Pc pc, uint32_t arm) {

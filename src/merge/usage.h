@@ -91,6 +91,8 @@ inline bool tries_guard(const Instruction& at) { return at.in_guard || at.code =
 // The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only
 // within the guard that `pc` is part of.
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard);
+// By pc: whether it is a step that can come after another of its guard.
+std::vector<bool> later_steps_of_guards(const Thread& thread);
 // The steps that a merged step from `pc` can start with, after any `choose` has picked `arm`.
 std::vector<Pc> first_steps(const Thread& thread, Pc pc, uint32_t arm);
 

@@ -117,6 +117,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--consumers", random_consumers, "deliveries that only seem due"},
     {"--gates", random_gates, "commits that only seem gated"},
     {"--heartbeats", random_heartbeats, "hangs beside steps that a proof joins or defers"},
+    {"--standoffs", random_standoffs, "hangs behind time-outs that only seem heeded"},
     {"--idlers", random_idlers, "hangs in which threads go on moving"},
     {"--quitters", random_quitters, "loops that may or may not put off an `abort`"},
     {"--last-writes", random_last_writes, "ways out that depend on the order of racing writes"},

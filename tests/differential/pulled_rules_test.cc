@@ -45,6 +45,12 @@ TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
   }
 }
 
+TEST(PulledRules, ProofsMeetTheHangsOfStandoffs) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    EXPECT_EQ(compare_first_proof(build_program(random_standoffs(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
 TEST(PulledRules, AProofFindsTheHangBesideEachHeartbeat) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     const Comparison proof = compare_first_proof(build_program(random_heartbeats(seed)), 5'000);

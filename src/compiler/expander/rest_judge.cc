@@ -103,7 +103,8 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       visible_bounds_(points_of_visible_bounds(plan)),
       rest_(layout.words),
       here_(layout.words),
-      next_(layout.words) {
+      next_(layout.words),
+      in_guard_(layout.words) {
   tiers_.fill(std::vector<uint64_t>(stepper_.candidates.size()));
   std::map<uint32_t, Deliverer> deliverers;
   const bool skips_old_values = heeds_old_values_ || plan.may_hide_hangs;
@@ -130,6 +131,16 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       deliverer.position = thread.position.bit_field();
       deliverer.actions.resize(thread.rests.size());
       deliverer.actions[thread.position_of(action.pc)].push_back(index);
+    }
+  }
+  for (uint32_t thread = 0; thread < layout.threads.size(); ++thread) {
+    const ThreadLayout& own = layout.threads[thread];
+    const std::vector<bool> is_later = later_steps_of_guards(plan.program.threads[thread]);
+    later_steps_.emplace_back(own.rests.size(), kNone);
+    for (uint32_t index = actions_.size(); index-- > 0;) {
+      const Action& action = actions_[index];
+      if (action.kind == ActionKind::kThread && action.actor == thread && is_later[action.pc])
+        later_steps_.back()[own.position_of(action.pc)] = index;
     }
   }
   for (auto& [thread, deliverer] : deliverers) {
@@ -159,18 +170,19 @@ bool RestJudge::is_quiet() {
   std::ranges::copy(state_, here_.begin());
   stepper_.scan(here_.data());
   return !any_candidate(kFabric, kFabric,
-                        [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
+                        [&](uint32_t action) { return is_enabled(take_first_choice(action, here_)); });
 }
 
 // After is_quiet(). No fair run goes on from a state in which a thread can take an avoidable end of it.
 bool RestJudge::must_be_cut() {
   here_ = rest_;
-  return any_candidate(kCuts, kCuts, [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
+  return any_candidate(kCuts, kCuts,
+                       [&](uint32_t action) { return is_enabled(take_first_choice(action, here_)); });
 }
 
-int64_t RestJudge::take_first_choice(uint32_t action) {
+int64_t RestJudge::take_first_choice(uint32_t action, const std::vector<uint64_t>& from) {
   const uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
-  const int64_t status = stepper_.take_keeping(action, actions_[action].choice, here_.data(), next_.data());
+  const int64_t status = stepper_.take_keeping(action, actions_[action].choice, from.data(), next_.data());
   last_action_ = action;
   if (named_words_ != nullptr && is_enabled(status) && word < plan_.program.words)
     named_words_->push_back(word);
@@ -183,14 +195,29 @@ bool RestJudge::forgets_after(uint32_t action) const {
   return actions_[action].kind == ActionKind::kThread || !plan_.program.sequences.empty();
 }
 
-// From `here_` to `next_`.
+// From `here_` to `next_`. A guard that fails at a later step is then no move, and starves no other arm.
+int64_t RestJudge::take_whole_guard(uint32_t action) {
+  int64_t status = take_first_choice(action, here_);
+  const uint32_t thread = actions_[action].actor;
+  for (int left = kWalkSteps; status == kTaken && left > 0; --left) {
+    const uint32_t later = later_steps_[thread][layout_.threads[thread].position.read(next_.data())];
+    if (later == kNone) break;
+    in_guard_.swap(next_);
+    status = take_first_choice(later, in_guard_);
+  }
+  last_action_ = action;
+  return status;
+}
+
+// Likewise.
 int64_t RestJudge::take_walking_step() {
   int64_t status = kNotEnabled;
-  const auto moves = [&](uint32_t action) { return is_enabled(status = take_first_choice(action)); };
+  const auto moves = [&](uint32_t action) { return is_enabled(status = take_first_choice(action, here_)); };
   // A poll that finds nothing can be a step that changes nothing. So can one with a `progress`.
   const auto moves_on = [&](uint32_t action) {
-    return moves(action) && (status != kTaken || next_ != here_ ||
-                             (end_.before == Kernel::kNothingOwed && stepper_.coverage()[end_.point] != 0));
+    return is_enabled(status = take_whole_guard(action)) &&
+           (status != kTaken || next_ != here_ ||
+            (end_.before == Kernel::kNothingOwed && stepper_.coverage()[end_.point] != 0));
   };
   const auto deliverer_moves = [&](const Deliverer& thread) {
     const auto [word, shift, bits] = thread.position;

@@ -92,7 +92,8 @@ class RestJudge {
 
   template <typename Visit>
   bool any_candidate(Tier first, Tier last, const Visit& visit) const;
-  int64_t take_first_choice(uint32_t action);
+  int64_t take_first_choice(uint32_t action, const std::vector<uint64_t>& from);  // To `next_`.
+  int64_t take_whole_guard(uint32_t action);
   bool forgets_after(uint32_t action) const;
   bool is_quiet();
   bool must_be_cut();
@@ -122,6 +123,8 @@ class RestJudge {
   std::span<const Action> actions_;
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
+  // By thread and position: the first action there if it is in the middle of a guard, or else kNone.
+  std::vector<std::vector<uint32_t>> later_steps_;
   WayChain chain_;
   bool has_cuts_;  // Then a whole search by `short_search_` follows a chain that finds no progress.
   bool is_in_chain_ = false;
@@ -170,6 +173,7 @@ class RestJudge {
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;
   std::vector<uint64_t> next_;
+  std::vector<uint64_t> in_guard_;
 };
 
 }  // namespace ringcheck::compiler

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/pull/outrun_values.h"
+#include "language/traverse.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -22,6 +23,40 @@ bool mentions_sum_with(const Program& program, ExprId id, uint32_t variable) {
   return program.exprs[value.a].op == Op::kVar && program.exprs[value.a].value == variable;
 }
 
+bool raises_counter(const Program& program, const Instruction& at) {
+  return at.code == Code::kAssign && mentions_sum_with(program, at.value, at.variable);
+}
+
+// By pc. A round of a loop in which no counter rises has one step that lowers the rank, and the state before
+// it gets rests. That had best be where the thread waits, since there it heeds time-outs and awaits events.
+// So places rank by their pcs, but those that can come to a wait with no counter raised rank just below it.
+std::vector<int64_t> ranks_of_places(const Program& program, const Thread& thread) {
+  const std::vector<bool> is_later = later_steps_of_guards(thread);
+  std::vector<std::vector<Pc>> sources(thread.code.size());
+  std::vector<int64_t> ranks;
+  std::vector<std::pair<Pc, Pc>> open;  // Each with its nearest wait.
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    ranks.push_back(int64_t{pc} << 32);
+    if (at.code == Code::kChoose || (at.in_guard && is_step(at.code) && !is_later[pc])) {
+      open.emplace_back(pc, pc);
+    } else if (!raises_counter(program, at) && at.code != Code::kDeliver) {
+      for_each_target(at, [&](Pc next) { sources[next].push_back(pc); });
+    }
+  }
+  std::vector<bool> is_placed(thread.code.size());
+  for (size_t index = 0; index < open.size(); ++index) {
+    const auto [next, wait] = open[index];
+    for (const Pc pc : sources[next]) {
+      if (is_placed[pc]) continue;
+      is_placed[pc] = true;
+      ranks[pc] = ranks[wait] - UINT32_MAX + pc;
+      open.emplace_back(pc, wait);
+    }
+  }
+  return ranks;
+}
+
 // Counters come first, and among them those of outer loops.
 std::vector<RankedScalar> ranked_scalars(const PullTable& table, uint32_t id,
                                          const std::vector<bool>& can_be_outrun) {
@@ -37,8 +72,7 @@ std::vector<RankedScalar> ranked_scalars(const PullTable& table, uint32_t id,
   }
   for (const Instruction& at : thread.code) {
     if (at.variable != kNone) {
-      const bool raises = at.code == Code::kAssign && mentions_sum_with(table.program, at.value, at.variable);
-      ++(raises ? scalars[at.variable].raises : scalars[at.variable].other_sets);
+      ++(raises_counter(table.program, at) ? scalars[at.variable].raises : scalars[at.variable].other_sets);
     }
   }
   std::erase_if(scalars, [](const RankedScalar& scalar) { return scalar.live_at.empty(); });
@@ -58,6 +92,7 @@ Headway::OfThread Headway::describe(const PullTable& table, uint32_t thread,
   const ThreadLayout& layout = table.layout.threads[thread];
   std::vector<RankedScalar> scalars = ranked_scalars(table, thread, can_be_outrun);
   scalars.resize(std::min(scalars.size(), kMostScalars));
+  const std::vector<int64_t> places = ranks_of_places(table.program, table.program.threads[thread]);
   OfThread facts{layout.position.place(), {}};
   for (const Pc pc : layout.rests) {
     const PullTable::OfPosition& rest = table.threads[thread].positions[facts.positions.size()];
@@ -70,7 +105,7 @@ Headway::OfThread Headway::describe(const PullTable& table, uint32_t thread,
                                   : Place{.low = pc < scalar.live_at.front() ? INT64_MIN : INT64_MAX});
     }
     const auto counters = std::ranges::find(scalars, 0, &RankedScalar::raises) - scalars.begin();
-    position.rank.insert(position.rank.begin() + counters, Place{.low = pc});
+    position.rank.insert(position.rank.begin() + counters, Place{.low = places[pc]});
   }
   return facts;
 }
@@ -84,6 +119,8 @@ Headway::Headway(const PullTable& table) {
   for_good_.add(layout.loss.bit_field());
   for_good_.add(layout.link_failures.bit_field());
   for (EndId end = 0; end < table.program.ends(); ++end) {
+    const bool counts = !table.plan.usage.resets_either_end(end) && !table.plan.may_hide_hangs;
+    completions_.push_back(counts ? layout.directions[end].completions.size_column().place() : Place());
     if (!table.plan.usage.ends[end].resets()) {
       for_good_.add(layout.directions[end].error.bit_field());
     }

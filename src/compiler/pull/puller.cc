@@ -78,14 +78,6 @@ Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths, RestJ
   }
 }
 
-// Beside an avoidable end a hang can have steps that leave it, so only a way out will do.
-inline bool Puller::makes_headway(const Move& move, size_t step, const uint64_t* state) const {
-  const uint64_t* next = tape_.steps.state(step);
-  return tape_.steps.status(step) == kTaken &&
-         (table_.plan.may_hide_hangs ? headway_->delivers(state, next)
-                                     : headway_->is_made(move.thread->id, state, next));
-}
-
 // After the pull for an action, which gave the steps from `first_step` on.
 inline void Puller::note_sureness(const Move& move, size_t first_step, const uint64_t* state) {
   const uint32_t flags = std::exchange(tape_.flags, tape_.flags & Tape::kNeverQuiet);
@@ -97,12 +89,15 @@ inline void Puller::note_sureness(const Move& move, size_t first_step, const uin
   }
   const EndId end = flags >> Tape::kEndShift;
   bool is_sure = (flags & Tape::kSure) != 0;
-  bool heeds = (flags & Tape::kHeeds) != 0;
+  const bool polls = (flags & Tape::kPolls) != 0;
+  bool heeds = polls || (flags & Tape::kHeeds) != 0;
   for (size_t step = first_step; step < tape_.steps.size() && (is_sure || heeds); ++step) {
     if (!makes_headway(move, step, state)) {
+      const uint64_t* next = tape_.steps.state(step);
       is_sure = false;
       heeds = heeds && tape_.steps.status(step) == kTaken &&
-              table_.layout.directions[end].error.read(tape_.steps.state(step)) == 0;
+              table_.layout.directions[end].error.read(next) == 0 &&
+              (!polls || headway_->uses_up_completion(end, state, next));
     }
   }
   goes_on_ = is_sure;
@@ -124,6 +119,8 @@ inline void Puller::take_thread_action(const Move& move, const uint64_t* state) 
     const bool has_events = backlog_.size() != 0;
     tape_.pull(action, has_events ? 1 : 0, [&] { pull_for_action(move, has_events, State::kFirst); });
   }
+  if (headway_ && end == kNone && tape_.steps.size() != first_step)
+    awaiting_.push_back({action, first_step, tape_.steps.size()});
   has_older_ = (tape_.flags & Tape::kOldest) == 0;
   note_sureness(move, first_step, state);
 }
@@ -140,6 +137,7 @@ void Puller::take_visible_events() {
 inline void Puller::take_steps(const uint64_t* state) {
   plain_actions_.clear();
   delivering_.clear();
+  awaiting_.clear();
   is_delivery_due_ = deliveries_ && deliveries_->has_bound_thread(state);
   goes_on_ = false;
   heeded_ = 0;
@@ -252,7 +250,7 @@ int64_t Puller::expand(const uint64_t* state) {
       (!seeks_rests || has_waiter)) {
     meet_failing_events(state, flags);
   }
-  if (seeks_rests && !(has_waiter && must_wake())) {
+  if (seeks_rests && !(headway_ && !owes_rests && awaits_headway(state)) && !(has_waiter && must_wake())) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
   }
   if (tape_.budget < 0) [[unlikely]] {

@@ -55,7 +55,13 @@ class Puller final : private Histories::Listener {
   // Only these go by the state and its backlog themselves (puller.cc).
   void take_steps(const uint64_t* state);
   void take_thread_action(const Move& move, const uint64_t* state);
-  bool makes_headway(const Move& move, size_t step, const uint64_t* state) const;
+  // Beside an avoidable end a hang can have steps that leave it, so only a way out will do.
+  bool makes_headway(const Move& move, size_t step, const uint64_t* state) const {
+    const uint64_t* next = tape_.steps.state(step);
+    return tape_.steps.status(step) == kTaken &&
+           (table_.plan.may_hide_hangs ? headway_->delivers(state, next)
+                                       : headway_->is_made(move.thread->id, state, next));
+  }
   void note_sureness(const Move& move, size_t first_step, const uint64_t* state);
   void take_visible_events();
   void meet_failing_events(const uint64_t* state, int64_t flags);
@@ -139,9 +145,19 @@ class Puller final : private Histories::Listener {
   bool holds_after(EventId id, State state, Callback<bool, State> holds);
   bool is_inevitable(EventId id) const;
 
+  // Awaited events (awaited_events.cc). The first two are no part of a pull.
+  bool awaits_headway(const uint64_t* state);
+  bool comes_in_each_rest(uint32_t root, uint64_t given, Callback<EventId> find);
+  bool is_plain_and_live(EndId end) const;
+  EventId event_for(const Instruction& at, uint32_t pick) const;
+  EventId last_write_for(const Move& move, const Try& first);
+  EventId awaited_by(const Move& move);
+  EventId awaited_by_waiter(uint32_t thread, const Instruction& at);
+
   // Rest (rest_states.cc).
   bool must_wake();  // No part of a pull.
   EventSpan plain_placings(EndId end);
+  EventSpan heeded_accepts(EndId end);
   void branch_at_vanishing(EndId end, State state);
   void branch_at_errors(State state);
   void finish_events(size_t part, EventId from, State state);
@@ -159,6 +175,13 @@ class Puller final : private Histories::Listener {
       delivering_;  // The state's actions of which each step delivers, or binds a thread to.
   bool is_delivery_due_ = false;
   std::optional<Headway> headway_;  // If sure steps spare a state its rests.
+  struct StepsOfAction {
+    uint32_t action = 0;
+    size_t first = 0;
+    size_t end = 0;
+  };
+  std::vector<StepsOfAction>
+      awaiting_;                    // With it: the state's actions that gave steps, but for deferred polls.
   std::vector<uint32_t> polling_;   // The state's actions of polling arms.
   std::vector<uint32_t> stepping_;  // Its actions of threads that may give a step.
 

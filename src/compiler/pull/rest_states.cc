@@ -107,6 +107,13 @@ void Puller::branch_at_vanishing(EndId end, State state) {
   });
 }
 
+// A time-out of the responder that cuts off one of these has the requester time out too, which is heeded. So
+// they come first on the way to any rest that must be judged.
+EventSpan Puller::heeded_accepts(EndId end) {
+  const bool is_heeded = (heeded_ & bit_of_end(end)) != 0 && is_plain_and_live(end);
+  return is_heeded ? events_.lanes(end).accepts : EventSpan();
+}
+
 // An error changes what events there are, so each one begins a new start.
 void Puller::branch_at_errors(State state) {
   const auto start = [&](State next) { tape_.add_start(next); };
@@ -121,7 +128,8 @@ void Puller::branch_at_errors(State state) {
   for (const EndId end : table_.used_ends) {
     if (const EventId time_out = events_.lanes(end).time_out;
         time_out != kNone && (heeded_ & bit_of_end(end)) == 0) {
-      histories_.take(time_out, state, start);
+      histories_.take_all(heeded_accepts(peer_of(end)), state,
+                          [&](State served) { histories_.take(time_out, served, start); });
     }
   }
   finish_events(0, 0, state);
