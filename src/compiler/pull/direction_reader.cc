@@ -124,6 +124,8 @@ void DirectionReader::add_accept(uint32_t index, Item kind) {
   if (runs) {
     accept.needs[2] = places(0, index);
     add_atomic(id, lanes_.places.first + index, item_field(index, Part::kAddress));
+    if (!layout_.item_kinds.has(atomic_item(Verb::kCompareSwap)))  // Its update may never come.
+      shapes_.events[lanes_.places.first + index].follows = accept.needs[2];
     barrier_ = index;
     barrier_end_ = index + 1;
   }

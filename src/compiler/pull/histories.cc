@@ -1,5 +1,7 @@
 #include "compiler/pull/histories.h"
 
+#include <algorithm>
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -139,6 +141,18 @@ void Histories::choose(size_t first, State state, Visit visit) {
   list.resize(first);
 }
 
+// Whether it needs the event that chooses, or one that a choice has left out. It then has no history, which
+// pursue() would find only after all that it needs before. An update or a landing can be done without
+// happening.
+bool Histories::is_shut_out(EventId id, EventId owner) const {
+  const EventSpan follows = events_[id].follows;
+  const auto holds_it_up = [&](EventId other) {
+    return follows.contains(other) && !events_.is_done(other) && !is_free(other) &&
+           !events_[other].is_update && events_[other].kind != ActionKind::kLand;
+  };
+  return holds_it_up(owner) || std::ranges::any_of(thawed_, holds_it_up, &std::pair<EventId, EventId>::first);
+}
+
 void Histories::choose_from(EventId owner, size_t first, size_t end, uint32_t chosen, State state,
                             Visit visit) {
   const size_t frozen_before = thawed_.size();
@@ -147,11 +161,13 @@ void Histories::choose_from(EventId owner, size_t first, size_t end, uint32_t ch
     if (!is_free(id)) {
       continue;
     }
-    take(id, state, [&](State next) {
-      if (visit(next, chosen + 1) && index < end) {
-        choose_from(owner, index, end, chosen + 1, next, visit);
-      }
-    });
+    if (!is_shut_out(id, owner)) {
+      take(id, state, [&](State next) {
+        if (visit(next, chosen + 1) && index < end) {
+          choose_from(owner, index, end, chosen + 1, next, visit);
+        }
+      });
+    }
     while (index < end && events_[list[index]].follows.contains(id)) {
       ++index;
     }

@@ -69,6 +69,7 @@ class Histories {
 
   void branch(EventId id, size_t first_clash, EventId end, State state, Then then);
   auto go_on_after(EventId id, EventId end, Then then);
+  bool is_shut_out(EventId id, EventId owner) const;
   void choose_from(EventId owner, size_t first, size_t end, uint32_t chosen, State state, Visit visit);
   EventId holder_of(const Event& event, EventId id) const;
   void happen(EventId id, State state, Then then);
