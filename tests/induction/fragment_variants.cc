@@ -49,9 +49,9 @@ class StatementWriter {
     for (uint64_t thread = 0, threads = 2 + dice_.below(2); thread < threads; ++thread) {
       peer_ = thread == 0 || (thread == 2 && dice_.one_in(2)) ? "b" : "a";
       revokes_ = has_region_ && thread == 1;
-      text += fmt::format("{} t{} on {} {{\n  var v: 0..9; var n: 0..20; var id: 0..20;\n",
-                          thread > 0 && dice_.one_in(2) ? "service" : "process", thread,
-                          peer_ == "a" ? "b" : "a");
+      text += fmt::format(
+          "{} t{} on {} {{\n  var v: 0..9; var n: 0..20; var id: 0..20; var log[6]: 0..9 = 1;\n",
+          thread > 0 && dice_.one_in(2) ? "service" : "process", thread, peer_ == "a" ? "b" : "a");
       text += block(2 + dice_.below(6), 0) + "}\n";
     }
     return text + any_of({"", "", "", "final a.x + b.y != 3;\n", "invariant a.y + b.x != 4;\n"});
@@ -128,7 +128,8 @@ class StatementWriter {
         return fmt::format("v = {};", dice_.one_in(3) ? "sum" : target);
       case 3:
         return any_of({"mfence;", "v = cpu_fetch_add(sum, 1);", "v = cpu_compare_swap(x, 0, 1);",
-                       "v = any(0, 2);", "n += 1;", "n += 1;"});
+                       "v = any(0, 2);", "n += 1;", "n += 1;", "log[n % 6] = v;",
+                       "log[v] = 2; v = log[(n + 2) % 6];", "v = log[n % 6];"});
       case 4:
         return post(pair) + fmt::format(" v = poll({}{});", polled, any_of({"", ", id"})) +
                any_of({"", " n = id;"});

@@ -202,6 +202,35 @@ process two on a { deliver(messages, FIRST); deliver(messages, 2); })";
   EXPECT_THAT(prove_text(text, {{"FIRST", "2"}}).why, HasSubstr("a wrong message"));
 }
 
+TEST(Induction, KeepsALongArrayOfAThreadAsARing) {
+  const std::string text = R"(
+param N = 2; param WINDOW = 100;
+fabric { }
+host a { }
+stream messages: N;
+process both on a {
+  var kept[100]: 0..N;
+  var made: 0..N;
+  var taken: 0..N;
+  while (taken < N) {
+    choose {
+      when (made < N && made - taken < WINDOW) { kept[made % 100] = made + 1; made += 1; }
+      when (taken < made) { deliver(messages, kept[taken % 100]); taken += 1; }
+    }
+  }
+})";
+  EXPECT_EQ(prove_text(text, {{"N", "any"}}).why, "");
+  EXPECT_THAT(prove_text(text, {{"N", "any"}, {"WINDOW", "101"}}).why, HasSubstr("a wrong message"));
+}
+
+TEST(Induction, RefusesALongArrayThatIsFilledAgain) {
+  const std::string text = R"(
+fabric { }
+host a { mem x: bool; }
+process twice on a { for (i in 0..1) { var seen[9]: bool; x = 1; assert(i == 0 || seen[3]); seen[3 + i] = true; x = seen[3]; } })";
+  EXPECT_THAT(prove_text(text).why, HasSubstr("declared after its thread's start"));
+}
+
 TEST(Induction, SaysWhatItDoesNotModel) {
   const Attempt attempt =
       prove_text("fabric { cpu = arm; } host a { mem x: bool; } process p on a { x = 1; }");

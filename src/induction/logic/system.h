@@ -166,6 +166,13 @@ struct System {
     variables.push_back({.symbol = symbol(std::move(name), modulus)});
     return variables.back().symbol;
   }
+  void add_ring(const std::string& name, int64_t slots, int64_t modulus, Term initial) {
+    views.push_back(
+        {.name = name,
+         .fields = {symbol(name + ".index"), symbol(name + ".value", modulus), symbol(name + ".writer")},
+         .slots = slots,
+         .initial = initial});
+  }
   void bound_by(Term symbol, std::vector<Term> fed_by) {
     StateVariable& variable = *std::ranges::find(variables, symbol, &StateVariable::symbol);
     variable.is_finite = true;

@@ -4,6 +4,7 @@
 // then serves as a local variable.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -56,9 +57,18 @@ class Command {
   Command& pick(uint32_t view, Formula condition) {
     return then({.kind = Statement::kPick, .condition = condition, .view = view});
   }
-  // Sets the ring's View::kValue to that of the slot with this unwrapped index.
-  Command& read(uint32_t view, Term index) {
-    return then({.kind = Statement::kRead, .view = view, .low = index});
+  // A local variable with the value of the ring's slot that has this unwrapped index.
+  Term read(const System& system, uint32_t ring, Term index) {
+    then({.kind = Statement::kRead, .view = ring, .low = index});
+    return keep(value_of(system.views[ring].fields[View::kValue]));
+  }
+  // `slot` is by View::RingField. `top` becomes one more than the greatest index so far, and no move reads
+  // it.
+  Command& write(const System& system, uint32_t ring, const std::array<Term, 3>& slot, Term top) {
+    std::vector<Update> updates = {{top, max(top, slot[View::kIndex] + 1)}};
+    for (size_t field = 0; field < slot.size(); ++field)
+      updates.push_back({system.views[ring].fields[field], slot.at(field)});
+    return set(std::move(updates)).add(ring);
   }
   // Adds a record with the values that the view's fields have now.
   Command& add(uint32_t view) { return then({.kind = Statement::kAdd, .view = view}); }

@@ -11,7 +11,6 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr int64_t kFewIfNeeded = 65;  // For a variable in an expression that is not linear otherwise.
-constexpr uint32_t kLongestArray = 8;
 constexpr size_t kMostSpots = 2000;
 constexpr uint64_t kEffortOfInstruction = 20;
 
@@ -32,20 +31,21 @@ std::vector<uint32_t> promotable(const Program& program, const Thread& thread, E
 
 class FlowBuilder {
  public:
-  FlowBuilder(const Values& values, const Liveness& liveness, const Results& results, uint32_t thread,
-              const std::vector<bool>& is_small, Effort& effort)
+  FlowBuilder(const Values& values, const Liveness& liveness, const Results& results, const OwnRings& rings,
+              uint32_t thread, const std::vector<bool>& is_small, Effort& effort)
       : values_(values),
         liveness_(liveness),
         results_(results),
+        rings_(rings),
         id_(thread),
         thread_(values.program().threads[thread]),
         is_small_(is_small),
         effort_(effort) {
     for (const Variable& variable : thread_.variables) {
-      if (variable.size > kLongestArray) refuse(fmt::format("the long array '{}'", variable.name));
+      const uint32_t elements = rings.has(thread, symbols_.size()) ? 0 : variable.size;
       symbols_.emplace_back();
       const std::string name = variable.name.empty() ? fmt::format("t{}", symbols_.size()) : variable.name;
-      for (uint32_t element = 0; element < variable.size; ++element) {
+      for (uint32_t element = 0; element < elements; ++element) {
         symbols_.back().push_back(
             symbol(fmt::format("{}.{}{}", thread_.name, name, std::string(element, '\'')),
                    values.modulus(variable.type)));
@@ -74,6 +74,7 @@ class FlowBuilder {
     Command command;
     Pc pc = kNone;
     bool retries = false;
+    bool is_fresh = false;  // Since its thread's start it has taken no step, and has written no ring.
     std::vector<Position> rounds;
   };
 
@@ -81,13 +82,14 @@ class FlowBuilder {
     Cells cells;
     for (const Variable& variable : thread_.variables) {
       // One whose type has no useful bound is a temporary, which is set before it is read.
-      cells.emplace_back(variable.size, Term(std::max(variable.type.low, INT64_MIN / 2)));
+      cells.emplace_back(symbols_[cells.size()].size(), Term(std::max(variable.type.low, INT64_MIN / 2)));
     }
     return cells;
   }
 
   Term term_of(ExprId id, Way& way) const {
     const auto read = [&](const Expr& cell, Term index) {
+      if (rings_.has(id_, cell.value)) return rings_.read(way.command, id_, cell.value, index);
       const std::vector<Term>& elements = way.cells[cell.value];
       Term value = elements[0];
       for (size_t element = 1; element < elements.size(); ++element) {
@@ -146,7 +148,8 @@ class FlowBuilder {
     const Term pick = term_of(at.pick.index, way);
     const Term signaled = term_of(at.post.signaled, way);
     const int64_t picks = at.pick.completion_queue == kNone ? std::ssize(at.pick.ids) : 1;
-    const std::vector<Edge> edges = edges_after(at, {.cells = way.cells, .pc = at.next});
+    const std::vector<Edge> edges =
+        edges_after(at, {.cells = way.cells, .pc = at.next, .is_fresh = &at == &kThreadStart});
     for (const auto& [picking, index] : split(way, pick, 0, std::max<int64_t>(picks - 1, 0))) {
       for (const auto& [posting, signals] : split(picking, signaled, 0, 1)) {
         action.picked = at.pick.ids.empty() ? kNone : at.pick.ids[index];
@@ -220,6 +223,9 @@ class FlowBuilder {
       for (auto& [each, holds] : split(way, as_number(differ(value, 0)), 0, 1)) {
         ways.emplace_back(std::move(each)).pc = holds != 0 ? at.next : at.other;
       }
+    } else if (at.code == Code::kAssign && rings_.has(id_, at.variable)) {
+      assign_to_ring(at, index, value, way);
+      ways.push_back(std::move(way));
     } else if (at.code == Code::kAssign && at.index == kNone) {
       ways = assigned(way, at.variable, kNone, value);
     } else if (at.code == Code::kAssign) {
@@ -231,6 +237,17 @@ class FlowBuilder {
       ways.push_back(std::move(way));
     }
     return ways;
+  }
+
+  void assign_to_ring(const Instruction& at, Term index, Term value, Way& way) const {
+    if (!liveness_.live(id_, way.pc, at.variable)) return;
+    if (at.index == kNone) {
+      if (!way.is_fresh)
+        refuse("a long array that is declared after its thread's start" + values_.at(at.where));
+      return;
+    }
+    rings_.write(way.command, id_, at.variable, index, value, &at - thread_.code.data() + 1);
+    way.is_fresh = false;
   }
 
   // A loop with no step is unrolled, and so is not `endless`, if its small variables count its rounds. To
@@ -292,6 +309,7 @@ class FlowBuilder {
   const Values& values_;
   const Liveness& liveness_;
   const Results& results_;
+  const OwnRings& rings_;
   uint32_t id_;
   const Thread& thread_;
   const std::vector<bool>& is_small_;
@@ -305,14 +323,14 @@ class FlowBuilder {
 }  // namespace
 
 std::vector<Spot> flow_of(const Values& values, const Liveness& liveness, const Results& results,
-                          uint32_t thread, Effort& effort) {
+                          const OwnRings& rings, uint32_t thread, Effort& effort) {
   const Thread& code = values.program().threads[thread];
   std::vector<bool> is_small;
   is_small.reserve(code.variables.size());
   for (const Variable& variable : code.variables) is_small.push_back(Values::is_small(variable.type));
   for (;;) {
     try {
-      return FlowBuilder(values, liveness, results, thread, is_small, effort).build();
+      return FlowBuilder(values, liveness, results, rings, thread, is_small, effort).build();
     } catch (const NotLinear& obstacle) {
       const std::vector<uint32_t> variables = promotable(values.program(), code, obstacle.expr, is_small);
       if (variables.empty()) refuse(obstacle.what);

@@ -1,13 +1,13 @@
 // One thread's code as a graph of its steps, with no knowledge of the fabric or of other threads.
 //
-// A *spot* is a step, with a value for each live variable that has few. The other variables are symbols. An
-// edge holds the local instructions from one step to the next, on one way through their branches.
+// A *spot* is a step, with a value for each live variable that has few. The other variables are symbols or
+// rings. An edge holds the local instructions from one step to the next, on one way through their branches.
 #pragma once
 
 #include <vector>
 
 #include "induction/logic/effort.h"
-#include "induction/translation/values.h"
+#include "induction/translation/own_rings.h"
 #include "merge/liveness.h"
 
 namespace ringcheck::induction {
@@ -68,6 +68,6 @@ struct Spot {
 
 // The start comes first. Throws Unproved.
 std::vector<Spot> flow_of(const Values& values, const Liveness& liveness, const Results& results,
-                          uint32_t thread, Effort& effort);
+                          const OwnRings& rings, uint32_t thread, Effort& effort);
 
 }  // namespace ringcheck::induction

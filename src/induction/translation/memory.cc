@@ -46,11 +46,7 @@ void Memory::add_location(uint32_t number, System& system) {
   }
   contents.ring = system.views.size();
   contents.top = system.add_counter(name + ".top");
-  system.views.push_back(
-      {.name = name,
-       .fields = {symbol(name + ".index"), symbol(name + ".value", modulus), symbol(name + ".writer")},
-       .slots = location.slots,
-       .initial = array.initial});
+  system.add_ring(name, location.slots, modulus, array.initial);
 }
 
 const Type& Memory::type_of(uint32_t location) const {
@@ -67,8 +63,7 @@ Term Memory::fitted(Command& command, uint32_t location, Term value, Location wh
 Term Memory::fetch(Command& command, const Cell& cell) const {
   const Contents& contents = contents_[cell.location];
   if (contents.word) return command.keep(value_of(*contents.word));
-  command.read(contents.ring, cell.cursor);
-  return command.keep(value_of(system_.views[contents.ring].fields[View::kValue]));
+  return command.read(system_, contents.ring, cell.cursor);
 }
 
 Term Memory::load(Command& command, uint32_t thread, const Cell& cell) const {
@@ -103,12 +98,7 @@ void Memory::put(Command& command, Cell cell, Term value, uint32_t site) const {
     command.set(*contents.word, value);
     return;
   }
-  const std::vector<Term>& fields = system_.views[contents.ring].fields;
-  command.set({{fields[View::kIndex], cell.cursor},
-               {fields[View::kValue], value},
-               {fields[View::kWriter], site == kNone ? 1 : site + 2},
-               {contents.top, max(contents.top, cell.cursor + 1)}});
-  command.add(contents.ring);
+  command.write(system_, contents.ring, {cell.cursor, value, site == kNone ? 1 : site + 2}, contents.top);
 }
 
 void Memory::note_own(Command& command, uint32_t thread, const Cell& cell, Term value) const {

@@ -44,7 +44,7 @@ class Memory {
   struct Contents {
     std::optional<Term> word;
     uint32_t ring = kNone;
-    Term top;  // One more than the greatest cursor that was written. No move reads it.
+    Term top;
   };
   const Contents& contents(uint32_t location) const { return contents_[location]; }
 

@@ -58,7 +58,7 @@ class Transactions {
     std::vector<Hazard> hazards;
     Path path(system_, &hazards);
     const bool is_certain = edges.size() == 1 && edges[0].to != kNone && path.run(edges[0].command) &&
-                            path.guard().empty() && hazards.empty();
+                            path.guard().empty() && !path.has_records() && hazards.empty();
     place_of(is_certain ? edges[0].to : 0);
     for (StateVariable& variable : system_.variables) {
       if (variable.thread == id_) variable.initial = path.now(variable.symbol);

@@ -73,16 +73,17 @@ Translation translated(const Program& program, const std::vector<Tracking>& trac
   const Values values(program);
   const Liveness liveness(program);
   const Results results;
-  std::vector<std::vector<Spot>> flows;
-  flows.reserve(program.threads.size());
-  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    flows.push_back(flow_of(values, liveness, results, thread, effort));
-  }
-  const Survey survey(values, flows);
-
   Translation translation;
   System& system = translation.system;
   system.length = values.length();
+  const OwnRings rings(values, system);
+  std::vector<std::vector<Spot>> flows;
+  flows.reserve(program.threads.size());
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    flows.push_back(flow_of(values, liveness, results, rings, thread, effort));
+  }
+  const Survey survey(values, flows);
+
   const Counters counters(values, survey, results, trackings, system);
   for (uint32_t thread = 0; thread < flows.size(); ++thread) {
     std::vector<const Instruction*>& places = translation.correspondence.places.emplace_back();
