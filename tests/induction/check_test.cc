@@ -20,7 +20,7 @@ class CountingSystem : public testing::Test {
                              .guard = {{.holds = count_ < system_.length}},
                              .updates = {{count_, count_ + 1}},
                              .records = {{0, {count_, count_ + 1, 1}}},
-                             .delivers = true});
+                             .serves = {0}});
     const std::vector<Term> read = {symbol("laps"), symbol("read"), symbol("by")};
     system_.hazards.push_back({"a lost write",
                                {{.kind = Premise::kRead, .inputs = read, .view = 0, .low = count_ - 1},

@@ -231,6 +231,33 @@ process twice on a { for (i in 0..1) { var seen[9]: bool; x = 1; assert(i == 0 |
   EXPECT_THAT(prove_text(text).why, HasSubstr("declared after its thread's start"));
 }
 
+TEST(Induction, ProvesThatEachGoalOfAnEndlessRingStaysWithinReach) {
+  const std::string text = R"(
+param CREDIT = 1; param LIMIT = 127; param SPINS = 0;
+fabric { }
+host a { mem head: mod 128; }
+host b { mem tail: mod 128; }
+qp q: a <-> b;
+service producer on a {
+  var sent: mod 128;
+  loop { await (SPINS || (sent - head) % 128 < 64); sent += 1; write(q, b.tail, sent); poll(q); }
+}
+service consumer on b {
+  var taken: mod 128;
+  loop {
+    await (tail != taken && (!SPINS || taken < 100));
+    taken += 1;
+    progress(one);
+    if (taken <= LIMIT) { progress(other); }
+    if (taken % CREDIT == 0) { write(q, a.head, taken); poll(q); }
+  }
+})";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"CREDIT", "128"}}).why, HasSubstr("a deadlock"));
+  EXPECT_THAT(prove_text(text, {{"SPINS", "1"}}).why, HasSubstr("a hang in the loop"));
+  EXPECT_THAT(prove_text(text, {{"LIMIT", "-1"}}).why, HasSubstr("a hang in the loop"));
+}
+
 TEST(Induction, SaysWhatItDoesNotModel) {
   const Attempt attempt =
       prove_text("fabric { cpu = arm; } host a { mem x: bool; } process p on a { x = 1; }");

@@ -72,6 +72,8 @@ TEST(CopiesForInduction, AProofForEveryLengthServesOnlyALengthThatItCovers) {
 TEST(CopiesForInduction, HaveAFixedLength) {
   EXPECT_THAT(sizes_of_copy(ring_to_confirm({{"MESSAGES", "any"}}), 6).value(),
               ElementsAre(Pair("MESSAGES", 24), Pair("SLOTS", 6)));
+  EXPECT_THAT(least_sizes(ring_to_confirm({}), {{"MESSAGES", 24}, {"SLOTS", 6}}),
+              ElementsAre(Pair("MESSAGES", 6), Pair("SLOTS", 2)));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 namespace ringcheck::induction {
 namespace {
 
+constexpr int64_t kLargestLead = 1 << 20;
 constexpr int kLongestWayOff = 24;
 constexpr uint64_t kMostQueriesOfACycle = 4000;
 
@@ -96,6 +97,21 @@ class HangCheck {
         if (std::optional<Cycle> rest = without_rises(cycle, sign * variable.symbol)) return rest;
       }
     }
+    const Term most = symbol("most");
+    Formula is_most = most >= 0;
+    for (const StateVariable& variable : system_.variables) {
+      if (!is_changed(variable.symbol)) is_most = is_most && variable.symbol <= most;
+    }
+    for (const StateVariable& variable : system_.variables) {
+      const auto is_held_back = [&](const Passage* passage) {
+        const Solver::Assumption state(solver_, state_at(passage->from));
+        return solver_.proves(implies(is_most, variable.symbol <= most + kLargestLead));
+      };
+      if (variable.thread == kNone || variable.is_finite || !is_changed(variable.symbol) ||
+          !std::ranges::all_of(cycle, is_held_back))
+        continue;
+      if (std::optional<Cycle> rest = without_rises(cycle, variable.symbol)) return rest;
+    }
     return std::nullopt;
   }
 
@@ -163,11 +179,13 @@ void rule_out_deadlock(Solver& solver, const System& system, const Facts& facts)
 void rule_out_cycles(Solver& solver, const System& system, const Invariant& invariant,
                      const std::vector<Passage>& passages) {
   HangCheck check(solver, system, invariant);
-  Cycle lasting;
-  for (const Passage& passage : passages) {
-    if (!passage.move->retries && !passage.move->delivers) lasting.push_back(&passage);
+  for (uint32_t duty = 0; duty < system.duties; ++duty) {
+    Cycle lasting;
+    for (const Passage& passage : passages) {
+      if (!passage.move->retries && !passage.move->serves.contains(duty)) lasting.push_back(&passage);
+    }
+    check.rule_out_cycles(lasting);
   }
-  check.rule_out_cycles(lasting);
 }
 
 }  // namespace ringcheck::induction

@@ -3,11 +3,12 @@
 // Suppose that one is. Run on from it without faults: let the fabric go on until the state is quiet, and give
 // the threads turns. A thread lets its turn pass if its Wait holds. Otherwise it has an arm that passes, and
 // it runs that guard and one transaction alone, which is a move that changes something and finds no guard
-// false. That run is never done and delivers nothing. So one of these holds:
+// false. That run is never done, and never serves the duty that is out of reach. So one of these holds:
 //
 // - It comes to a quiet state in which every Wait holds. The invariant must rule that out.
 // - It has no end, and so stays on a cycle of controls. A variable with finitely many values, which the
-//   cycle's moves change only one way, takes each move that changes it off the cycle.
+//   cycle's moves change only one way, takes each move that changes it off the cycle. So does a
+//   cursor that only rises, and that the invariant keeps near the variables which the cycle leaves alone.
 // - On a cycle that is left, the threads that have no move there wait at each of their turns. The moves must
 //   then lead off the cycle soon, as a producer's do that polls a word which has stopped changing.
 #pragma once

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -89,7 +90,7 @@ struct Move {
   std::vector<Record> records;   // Those that it adds, in order.
   std::vector<TakenStep> steps;  // Of a thread. Only tests read them.
   bool retries = false;          // Its thread finds a guard false.
-  bool delivers = false;
+  std::set<uint32_t> serves;     // Of System::duties.
   bool spends_fault = false;
 
   bool changes_nothing() const { return updates.empty() && records.empty(); }
@@ -151,6 +152,9 @@ struct System {
 
   std::vector<SystemThread> threads;
   Formula done;
+  // Until then, each must stay within reach. They are the goals of `progress`, or else there is one: to
+  // deliver.
+  uint32_t duties = 1;
   // It holds wherever the program's state is quiet, for some values of `hidden`. Waits read those too.
   Formula quiet;
   std::vector<Term> hidden;  // Each is 0 or 1.

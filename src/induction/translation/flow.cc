@@ -76,6 +76,7 @@ class FlowBuilder {
     bool retries = false;
     bool is_fresh = false;  // Since its thread's start it has taken no step, and has written no ring.
     std::vector<Position> rounds;
+    std::set<uint32_t> goals;
   };
 
   Cells blank_cells() const {
@@ -215,6 +216,7 @@ class FlowBuilder {
     const Term index = term_of(at.index, way);
     const Term value = term_of(at.value, way);
     way.pc = at.next;
+    if (at.code == Code::kProgress) way.goals.insert(at.number);
     way.retries = way.retries || at.code == Code::kRetry;
     std::vector<Way> ways;
     if (at.code == Code::kAssert)
@@ -303,7 +305,7 @@ class FlowBuilder {
       spots_.push_back(std::move(spot));
       cells_at_.push_back(std::move(cells));
     }
-    return {way.command.set(std::move(updates)), known->second, way.retries};
+    return {way.command.set(std::move(updates)), known->second, way.retries, way.goals};
   }
 
   const Values& values_;

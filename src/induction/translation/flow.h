@@ -51,6 +51,7 @@ struct Edge {
   Command command;
   uint32_t to = kNone;  // None, if it surely meets an alarm.
   bool retries = false;
+  std::set<uint32_t> goals;  // Of its `progress` statements.
 };
 
 // An arm of a `choose`, or else a step for one of the ends that it can pick.

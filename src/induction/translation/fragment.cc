@@ -30,10 +30,10 @@ const char* lack_of(Code code) {
     case Code::kDrained: case Code::kClose: case Code::kBeginSettle: case Code::kFinishSettle:
     case Code::kDeliver: case Code::kFence: case Code::kAwaitStores: case Code::kLoadFence:
     case Code::kStoreFence: case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: case Code::kAny:
-    case Code::kChoose: case Code::kPostRecv: case Code::kBeginRevoke: case Code::kFinishRevoke:
+    case Code::kChoose: case Code::kPostRecv: case Code::kBeginRevoke: case Code::kFinishRevoke: case Code::kProgress:
     case Code::kAbort:  // It is an alarm, whatever may permit it.
       return nullptr;
-    case Code::kProgress: case Code::kLeave: return "`progress`";
+    case Code::kLeave: return "an older fabric";
     case Code::kDate: case Code::kOutdated: case Code::kRenew: case Code::kAcquire: return "`cpu = arm`";
     case Code::kQuiet: return "`quiet()`";
     case Code::kReset: return "`reset`";
@@ -130,6 +130,13 @@ void admit(const Array& array) {
   refuse_if(persistent || is_crash_mark, "crashes");
 }
 
+void admit(const ProgressGoal& goal) {
+  const auto& [name, threads, point, is_fair, where, exemption, is_watched, stream, is_end] = goal;
+  immaterial(name, threads, point, where);
+  refuse_if(is_fair, "`fair progress`");
+  refuse_if(exemption != kNone || is_watched || stream != kNone || is_end, "`exempt`");
+}
+
 void admit(const Stream& stream) {
   const auto& [name, messages, ordered, sequence, excess, exemption] = stream;
   modelled(messages, sequence, excess);
@@ -161,9 +168,12 @@ void refuse_what_is_not_modelled(const Program& program) {
   refuse_if(crashes != 0, "crashes");
   refuse_if(ownership, "`ownership`");
   refuse_if(!exemptions.empty(), "`exempt`");
-  refuse_if(has_progress, "`progress`");
+  refuse_if(has_progress && (!streams.empty() || !std::ranges::all_of(threads, &Thread::is_service)),
+            "`progress` beside a stream or a process");
   refuse_if(fair_finish.line != 0, "`fair finish`");
-  refuse_if(!goals.empty(), "duties beside a permitted `abort` or an `assume`");
+  refuse_if(!goals.empty() && (!has_progress || !permits.empty()),
+            "duties beside a permitted `abort` or an `assume`");
+  for (const ProgressGoal& goal : goals) admit(goal);
   for (const QueuePair& pair : queue_pairs) admit(pair);
   for (const auto* queues : {&completion_queues, &pools}) {
     for (const auto& [name, host, size, ends, posted, waits_for_stores] : *queues) {

@@ -50,6 +50,7 @@ class Transactions {
     bool retries = false;
     std::vector<std::pair<Code, EndId>> promised;
     std::vector<TakenStep> steps;
+    std::set<uint32_t> goals;
   };
 
   // The local instructions at the start are part of the initial state, if they can go only one way.
@@ -104,7 +105,8 @@ class Transactions {
       const Code code = branch.action.at->code;
       const auto go_on = [&](Path path, const Alternative& way, const Edge& edge) {
         Transaction next{std::move(path), sofar.from,     sofar.passed, sofar.is_committed,
-                         edge.retries,    sofar.promised, sofar.steps};
+                         edge.retries,    sofar.promised, sofar.steps,  sofar.goals};
+        next.goals.insert(edge.goals.begin(), edge.goals.end());
         const Term result = code == Code::kChoose ? &branch - flow_[spot].branches.data()
                                                   : next.path.now(counters_.results.value);
         if (is_step(code)) next.steps.push_back({branch.action.at, result});
@@ -159,8 +161,9 @@ class Transactions {
     move.name = thread_.name + counters_.values.at(flow_[transaction.from].at->where);
     move.actor = id_;
     move.retries = transaction.retries;
+    move.serves = transaction.goals;
     for (const Update& update : move.updates) {
-      move.delivers = move.delivers || std::ranges::count(counters_.delivered, update.variable) != 0;
+      if (std::ranges::count(counters_.delivered, update.variable) != 0) move.serves = {0};
       move.spends_fault = move.spends_fault || update.variable == counters_.errors.faults();
     }
     if (system_.moves.size() + system_.idle_moves.size() >= kMostMoves)

@@ -25,7 +25,7 @@ void add_fabric_moves(const std::vector<FabricRule>& rules, System& system) {
 
 Formula done_formula(const Counters& counters, const Translation& translation) {
   const Program& program = counters.program;
-  Formula done = true;
+  Formula done = !program.has_progress;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     const std::vector<const Instruction*>& places = translation.correspondence.places[thread];
     Formula may_stay = program.threads[thread].is_service;
@@ -95,6 +95,7 @@ Translation translated(const Program& program, const std::vector<Tracking>& trac
   add_fabric_moves(counters.replies.rules(), system);
 
   system.done = done_formula(counters, translation);
+  if (program.has_progress) system.duties = program.goals.size();
   system.quiet = quiet_formula(counters);
   system.frozen = frozen_terms(counters);
   add_properties(counters, program.invariants, Command(), system);

@@ -4,6 +4,7 @@
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "language/syntax/lexer.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 
@@ -52,6 +53,20 @@ std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least) {
     if (std::ranges::all_of(*largest, [&](const auto& size) { return size.second >= least; })) break;
   }
   return largest || length.empty() ? largest : length;
+}
+
+Sizes least_sizes(const Program& job, const Sizes& of_copy) {
+  constexpr int64_t kLeastSize = 2;
+  constexpr int64_t kShortLength = 6;
+  const Program copy = program_at_sizes(job, of_copy).value();
+  Sizes sizes = of_copy;
+  for (auto& [name, value] : sizes) {
+    const bool is_length = has_any_length(job)
+                               ? name == length_name(job)
+                               : std::ranges::count(copy.streams, value, &Stream::messages) != 0;
+    if (!name.starts_with(kSettingPrefix)) value = std::min(value, is_length ? kShortLength : kLeastSize);
+  }
+  return program_at_sizes(job, sizes) ? sizes : of_copy;
 }
 
 }  // namespace ringcheck

@@ -20,4 +20,9 @@ std::vector<Variant> variants_to_prove(const Program& job);
 // among them if it is `any`. Nothing if there is no copy.
 std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least);
 
+// Sizes that the ordinary searches can decide, given those of the smallest copy. That keeps the relations of
+// the sizes, and can be far too large. So each becomes 2, and a length a few laps, if the variant allows
+// that.
+Sizes least_sizes(const Program& job, const Sizes& of_copy);
+
 }  // namespace ringcheck

@@ -43,7 +43,7 @@ Confirmed attempted(const Turn& turn, const Survey& survey, uint64_t effort) {
       turn.errands.induce({std::string(build_id()), variants_to_prove(job), small.variant, effort});
   if (!attempt.is_proof()) return {{.why_not = attempt.why, .effort = attempt.effort}};
   // The least sizes can clash with a number in the text, and the survey passes over those.
-  Sizes smaller = survey.clean.empty() ? *least : survey.clean.front();
+  Sizes smaller = survey.clean.empty() ? least_sizes(job, *least) : survey.clean.front();
   smaller.insert(least->begin(), least->end());
   return turn.errands.confirm(job.variant, {.effort = attempt.effort,
                                             .controls = attempt.controls,
