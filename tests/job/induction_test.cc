@@ -18,10 +18,10 @@ Program ring_to_confirm(std::map<std::string, std::string> defines) {
 param SLOTS = 16; param MESSAGES = 64; param BAD_SLOTS: 0..3 = 0; param BAD_LENGTH: 0..3 = 0; param BIG: bool = false;
 const IS_BAD = SLOTS == BAD_SLOTS || (BAD_LENGTH > 0 && MESSAGES == BAD_LENGTH) || (BIG && SLOTS > 8);
 fabric { }
-host a { mem slot[SLOTS]: 0..MESSAGES; }
+host a { mem slot[1][SLOTS]: 0..MESSAGES; }
 stream messages: MESSAGES;
 process count on a {
-  for (i in 1..MESSAGES) { slot[i % SLOTS] = i; deliver(messages, slot[i % SLOTS]); }
+  for (i in 1..MESSAGES) { slot[0][i % SLOTS] = i; deliver(messages, slot[0][i % SLOTS]); }
   assert(!IS_BAD);
   cover("the end");
 })"}},

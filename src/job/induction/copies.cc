@@ -13,8 +13,9 @@ std::optional<Program> with_fixed_length(const Program& job) {
   constexpr int64_t kMostLaps = 12;
   if (!has_any_length(job)) return job;
   int64_t lap = 2;
-  for (const Array& array : job.arrays)
-    lap = std::max<int64_t>(lap, array.shape.empty() ? 0 : array.shape[0]);
+  for (const Array& array : job.arrays) {
+    for (const uint32_t dimension : array.shape) lap = std::max<int64_t>(lap, dimension);
+  }
   const int64_t first = kLaps + least_length(job) / lap;
   for (int64_t laps = first; laps <= first + kMostLaps; ++laps) {
     if (std::optional<Program> fixed = program_at_length(job, laps * lap)) return fixed;

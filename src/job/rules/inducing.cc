@@ -17,10 +17,13 @@ constexpr uint64_t kMostEffortOfAProof = 1'000'000'000;
 constexpr uint64_t kEffortForAnyLength = 60'000'000;
 constexpr int64_t kLeastSizeToMap = 6;  // Smaller variables are not kept as counters.
 
+// A job that tries `any` for its own length has had its attempt, and one that fails near a wrap is not safe.
 bool may_induce(const Stage& stage) {
   const PlanOptions& options = stage.options;
+  const Facts& facts = stage.facts;
   return options.induces && !options.exhaustive && !options.chosen && !options.limits.max_depth &&
-         stage.facts.phase == Facts::Phase::kUsual && !stage.facts.kept && !stage.facts.induction;
+         facts.phase == Facts::Phase::kUsual && !facts.kept && !facts.induction && !facts.any &&
+         !facts.near_wrap;
 }
 
 // 0 if no proof would fit.
