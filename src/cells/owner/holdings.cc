@@ -21,6 +21,8 @@ constexpr size_t kSampleStates = 512;
 constexpr uint64_t kSampleWork = 4'000'000;  // As Expansion::work. Further states give no steps.
 // No part of a split has more than one in so many of its sample.
 constexpr size_t kPartsBySize = 4;
+constexpr size_t kPartsOfLargeCells = 8;  // So fewer states are filed twice. Smaller cells cost memory.
+constexpr uint64_t kLargeCellStates = 1 << 18;
 constexpr size_t kPartsByBacklog = 3;
 
 uint64_t cell_states_for(const MemberConfig& config, size_t words) {
@@ -362,8 +364,10 @@ void Holdings::split(Cell& cell, bool by_backlog) {
   settle();
   rewind(cell);
   const Sample sample = sample_of(cell, by_backlog);
-  const std::vector<Plot> plots =
-      sample.divide(sample.size() / (by_backlog ? kPartsByBacklog : kPartsBySize) + 1);
+  const size_t parts = by_backlog                        ? kPartsByBacklog
+                       : cell.states >= kLargeCellStates ? kPartsOfLargeCells
+                                                         : kPartsBySize;
+  const std::vector<Plot> plots = sample.divide(sample.size() / parts + 1);
   cell.states_at_birth = cell.states;
   if (plots.size() == 1) return;
   const std::unique_ptr<Cell> old = remove(cell);

@@ -108,38 +108,49 @@ RINGCHECK_BMI2 inline __m256i lanes_before(ptrdiff_t words) {
   return _mm256_cmpgt_epi64(_mm256_set1_epi64x(words), _mm256_setr_epi64x(0, 1, 2, 3));
 }
 
-RINGCHECK_BMI2 char* encode_bmi2(const uint64_t* record, uint64_t* previous, size_t words, char* out) {
-  for (size_t first = 0; first < words; first += kGroupWords) {
-    alignas(32) uint64_t differences[kGroupWords];
-    alignas(32) uint64_t same_bytes[kGroupWords];
-    uint64_t masks = 0;
-    for (const size_t half : {0, 4}) {
-      const auto left = static_cast<ptrdiff_t>(words - first) - static_cast<ptrdiff_t>(half);
-      const auto* from =
-          reinterpret_cast<const long long*>(record + std::min(first + half, words));  // NOLINT
-      auto* const before = reinterpret_cast<__m256i*>(previous + first + half);
-      const __m256i now = left >= 4 ? _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from))
-                                    : _mm256_maskload_epi64(from, lanes_before(left));
-      const __m256i difference = _mm256_xor_si256(now, _mm256_loadu_si256(before));
-      const __m256i same = _mm256_cmpeq_epi8(difference, _mm256_setzero_si256());
-      _mm256_storeu_si256(before, now);
-      _mm256_store_si256(reinterpret_cast<__m256i*>(differences + half), difference);
-      _mm256_store_si256(reinterpret_cast<__m256i*>(same_bytes + half), same);
-      masks |= uint64_t{~static_cast<uint32_t>(_mm256_movemask_epi8(same))} << (8 * half);
-    }
-    const uint8_t present = nonzero_bytes(masks);
-    *out++ = static_cast<char>(present);
-    if (present == 0) continue;
-    out = Bmi2Bytes::pack(masks, present, out);
-    // No branch on which words differ could be predicted, so all are treated alike.
+RINGCHECK_BMI2 inline char* encode_group(__m256i low, __m256i high, uint64_t* previous, char* out) {
+  auto* const before = reinterpret_cast<__m256i*>(previous);
+  const __m256i differences[2] = {_mm256_xor_si256(low, _mm256_loadu_si256(before)),
+                                  _mm256_xor_si256(high, _mm256_loadu_si256(before + 1))};
+  const __m256i same[2] = {_mm256_cmpeq_epi8(differences[0], _mm256_setzero_si256()),
+                           _mm256_cmpeq_epi8(differences[1], _mm256_setzero_si256())};
+  const uint64_t masks = ~(static_cast<uint32_t>(_mm256_movemask_epi8(same[0])) |
+                           uint64_t{static_cast<uint32_t>(_mm256_movemask_epi8(same[1]))} << 32);
+  if (masks == 0) {
+    *out = 0;
+    return out + 1;
+  }
+  _mm256_storeu_si256(before, low);
+  _mm256_storeu_si256(before + 1, high);
+  const uint8_t present = nonzero_bytes(masks);
+  *out = static_cast<char>(present);
+  out = Bmi2Bytes::pack(masks, present, out + 1);
+  uint64_t words[kGroupWords];
+  uint64_t same_bytes[kGroupWords];
+  std::memcpy(words, differences, sizeof words);
+  std::memcpy(same_bytes, same, sizeof same_bytes);
+  // No branch on which words differ could be predicted, so all are treated alike.
 #pragma GCC unroll 8
-    for (size_t word = 0; word < kGroupWords; ++word) {
-      const uint64_t packed = _pext_u64(differences[word], ~same_bytes[word]);
-      std::memcpy(out, &packed, sizeof packed);
-      out += std::popcount(static_cast<uint8_t>(masks >> (8 * word)));
-    }
+  for (size_t word = 0; word < kGroupWords; ++word) {
+    const uint64_t packed = _pext_u64(words[word], ~same_bytes[word]);
+    std::memcpy(out, &packed, sizeof packed);
+    out += std::popcount(static_cast<uint8_t>(masks >> (8 * word)));
   }
   return out;
+}
+
+RINGCHECK_BMI2 char* encode_bmi2(const uint64_t* record, uint64_t* previous, size_t words, char* out) {
+  size_t first = 0;
+  for (; first + kGroupWords <= words; first += kGroupWords) {
+    const auto* group = reinterpret_cast<const __m256i*>(record + first);
+    out = encode_group(_mm256_loadu_si256(group), _mm256_loadu_si256(group + 1), previous + first, out);
+  }
+  if (first == words) return out;
+  const auto left = static_cast<ptrdiff_t>(words - first);
+  const auto* rest = reinterpret_cast<const long long*>(record + first);  // NOLINT
+  return encode_group(_mm256_maskload_epi64(rest, lanes_before(left)),
+                      _mm256_maskload_epi64(rest + std::min<ptrdiff_t>(left, 4), lanes_before(left - 4)),
+                      previous + first, out);
 }
 
 RINGCHECK_BMI2 const char* decode_bmi2(const char* in, uint64_t* previous, size_t words, uint64_t* record) {
