@@ -128,10 +128,8 @@ TEST(CellStorms, NoSafeIsWrong) {
   for (const LanesOptions& lanes : stormy_lanes()) {
     const SearchOutcome by_levels = on_one_thread(lanes);
     for (const uint64_t seed : storm_seeds()) {
-      const SearchOutcome outcome = prove_in_a_storm(lanes, cells_config(lanes), seed).outcome;
-      EXPECT_TRUE(outcome.verdict != Verdict::kSafe ||
-                  (outcome.states == by_levels.states && outcome.digest == by_levels.digest))
-          << "seed " << seed;
+      SCOPED_TRACE(seed);
+      expect_no_wrong_safe(prove_in_a_storm(lanes, cells_config(lanes), seed).outcome, by_levels);
     }
   }
 }

@@ -57,6 +57,32 @@ TEST_P(CellLaps, EveryGroupGivesTheSame) {
   }
 }
 
+// No entries arrive, and no lap can end.
+TEST(CellRanges, SeedsLetAllMembersWorkAtOnce) {
+  TestGroup group(lanes_model(kLong), laps_config(true));
+  begin_with(group, 8);
+  group.tamper = [](MemberId /*from*/, MemberId /*to*/, Message& message) {
+    if (search::header_of(*message).lane == search::Lane::kLevels) message = std::make_shared<std::string>();
+  };
+  group.run_for(150'000);
+  EXPECT_GE(group.leader().status().states, 8 * 36);
+  group.tamper = nullptr;
+  expect_same_proof(group.finish(), on_one_thread(kLong));
+}
+
+// Members have run ahead of the line by then, and what they did there is done again.
+TEST(CellMemory, ALapEndsEarlyWhenMemoryIsShortAndCountsTheSame) {
+  const LanesOptions lanes{.lanes = 4, .length = 12, .progress_lanes = 1, .first_length = 60};
+  MemberConfig config = laps_config(false, lanes);
+  config.memory_bytes = 400'000;
+  config.disk_bytes = 0;
+  TestGroup group(lanes_model(lanes), config);
+  begin_with(group, 3);
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+  for (const MemberId member : group.assignment.members)
+    EXPECT_EQ(group.member(member).status().last_trouble, "");
+}
+
 TEST_P(CellLaps, MemoryIsFlat) {
   const auto peak_bytes = [&](uint32_t values) {
     LanesOptions lanes = kLong;
@@ -101,16 +127,27 @@ TEST_P(CellLaps, LeaversStayUntilTheBaseHasMoved) {
   EXPECT_GT(least_states(), 5'000);
 }
 
+const LanesOptions kStormy{.lanes = 3, .length = 4, .progress_lanes = 1, .first_length = 300};
+
+Ending prove_laps_in_a_storm(bool by_ranges, uint64_t seed) {
+  return prove_in_a_storm(kStormy, laps_config(by_ranges, kStormy), seed + seed % 2 * kSavingSeeds);
+}
+
 TEST_P(CellLaps, NoStormChangesTheAnswerOrFailsACheck) {
-  LanesOptions lanes{.lanes = 3, .length = 4, .progress_lanes = 1, .first_length = 300};
-  const SearchOutcome expected = on_one_thread(lanes);
+  const SearchOutcome expected = on_one_thread(kStormy);
   for (uint64_t seed = 1; seed <= chaos_seeds(40) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    const Ending ending =
-        prove_in_a_storm(lanes, laps_config(GetParam(), lanes), seed + seed % 2 * kSavingSeeds);
+    const Ending ending = prove_laps_in_a_storm(GetParam(), seed);
     expect_same_states(ending.outcome, expected);
     EXPECT_EQ(ending.failed_checks, 0);
   }
+}
+
+// This one must still pass when a rule of laps is removed: see tests/mutants.
+TEST_P(CellLaps, NoSafeIsWrong) {
+  const SearchOutcome expected = on_one_thread(kStormy);
+  for (uint64_t seed = 41; seed <= 40 + chaos_seeds(12); ++seed)
+    expect_no_wrong_safe(prove_laps_in_a_storm(GetParam(), seed).outcome, expected);
 }
 
 }  // namespace

@@ -90,6 +90,7 @@ class CellOverflow : public testing::Test {
     static const SearchOutcome by_levels = on_one_thread(lanes);
     const SearchOutcome outcome = group.finish();
     expect_same_states(outcome, by_levels);
+    EXPECT_EQ(group.leader().status().failed_checks, group.scratch->damaged_read > 0 ? 1 : 0);
     EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
     return outcome;
   }
@@ -126,7 +127,12 @@ TEST_F(CellOverflow, ALossCostsOnlyThatMembersShare) {
     EXPECT_GT(least, states / 3);
   }
   finish();
-  EXPECT_EQ(group.leader().status().failed_checks, 0);
+}
+
+// This one must still pass when a rule of overflow is removed: see tests/mutants.
+TEST_F(CellOverflow, NoSafeIsWrong) {
+  begin(20, 30);
+  expect_no_wrong_safe(group.finish(), on_one_thread(lanes));
 }
 
 TEST_F(CellOverflow, ADamagedPageChangesNoAnswer) {

@@ -23,6 +23,11 @@ inline void expect_same_states(SearchOutcome got, const SearchOutcome& by_levels
   expect_same_proof(got, by_levels);
 }
 
+inline void expect_no_wrong_safe(const SearchOutcome& got, const SearchOutcome& by_levels) {
+  EXPECT_TRUE(got.verdict != Verdict::kSafe ||
+              (got.states == by_levels.states && got.digest == by_levels.digest));
+}
+
 inline MemberId any_follower(TestGroup& group) {
   MemberId member = group.any_member();
   while (member == group.assignment.leader) member = group.any_member();
