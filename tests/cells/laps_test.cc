@@ -78,6 +78,8 @@ TEST(CellMemory, ALapEndsEarlyWhenMemoryIsShortAndCountsTheSame) {
   config.disk_bytes = 0;
   TestGroup group(lanes_model(lanes), config);
   begin_with(group, 3);
+  run_to_states(group, 100);
+  group.pause(any_follower(group), 100'000);
   expect_same_proof(group.finish(), on_one_thread(lanes));
   for (const MemberId member : group.assignment.members)
     EXPECT_EQ(group.member(member).status().last_trouble, "");

@@ -54,8 +54,7 @@ void Leader::balance() {
   for (auto& [member, hand] : hands_) {
     if (hand.report.answers >= hand.asked) hand.giver = 0;
     if (!hand.shows_backlog()) continue;
-    const bool is_hungry =
-        ranges_ ? hand.report.is_idle && hand.has_obeyed() : hand.report.backlog_us < pace_.hungry_us;
+    const bool is_hungry = hand.report.backlog_us < pace_.hungry_us && !has_ranges_to_deal();
     if (is_hungry && may_be_given(member, hand)) hungry.emplace_back(hand.report.backlog_us, member);
     if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
       rich.emplace(hand.report.backlog_us, member);

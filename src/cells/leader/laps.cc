@@ -87,21 +87,25 @@ bool Leader::keep_base() {
   return true;
 }
 
+bool Leader::has_ranges_to_deal() const {
+  return ranges_ && ranges_->next_band() < std::min(due_bands_, line_ + kDealtBands);
+}
+
 void Leader::deal_ranges() {
   const auto give = [&](MemberId to, RangeOrder range) {
     range.move.version = std::max(range.move.version, least_version_);
     order(to, range);
   };
   const std::vector<MemberId> members = stayers();
-  const uint32_t open_bands = std::min(due_bands_, line_ + kDealtBands);
   for (const MemberId member : members) {
     const Hand& hand = hands_.at(member);
-    if (ranges_->next_band() < open_bands && hand.report.is_idle && hand.has_obeyed())
+    if (has_ranges_to_deal() && hand.report.is_idle && hand.has_obeyed())
       give(member, ranges_->deal(member, hand.report, members.size(), horizon_));
   }
   while (ranges_->next_band() >= horizon_ && ranges_->next_band() < lap_->bands.count)
     give(setup_.config.self, ranges_->deal_whole(setup_.config.self));
-  if (ranges_->next_band() >= open_bands && !untold_.empty() && has_all_obeyed()) tell_all({});
+  // States may be waiting for that news, although all seem idle.
+  if (!has_ranges_to_deal() && !untold_.empty() && has_all_obeyed()) tell_all({});
 }
 
 // That frees the copies, and lets the next lap have narrower bands, or values that all members share.

@@ -190,6 +190,7 @@ class Leader {
   bool secure(const Base& base);
   bool has_last_copy(MemberId leaver) const;
   bool keep_base();
+  bool has_ranges_to_deal() const;
   void deal_ranges();
   bool should_end_early() const;
   void sweep();

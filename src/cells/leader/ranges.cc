@@ -16,7 +16,7 @@ constexpr double kMostRangeValues = 1024;
 constexpr double kMostRangesOfAValue = 4;  // By their time. A larger value is shared by the group.
 constexpr double kValuesForRanges = 4;     // For each member. With fewer, values are shared too,
 constexpr double kLeastSharedGaps = 64;    // unless a member's share would be under so many Pace::message_us.
-constexpr double kRangesOfAWideBand = 4;   // By their time, for each member.
+constexpr double kRangesOfAWideBand = 16;  // By their time, for each member.
 constexpr uint64_t kFirstWideValues = 8;   // Of a band, while nothing is known.
 
 constexpr double kRoundsLeft = 2;     // Ranges shrink so that each member has so many to come in the lap,
