@@ -90,7 +90,7 @@ class CellOverflow : public testing::Test {
     static const SearchOutcome by_levels = on_one_thread(lanes);
     const SearchOutcome outcome = group.finish();
     expect_same_states(outcome, by_levels);
-    EXPECT_EQ(group.leader().status().failed_checks, group.scratch->damaged_read > 0 ? 1 : 0);
+    EXPECT_EQ(group.leader().status().failed_checks, 0);
     EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
     return outcome;
   }
@@ -140,7 +140,6 @@ TEST_F(CellOverflow, ADamagedPageChangesNoAnswer) {
   group.scratch->damaged_read = 200;
   finish();
   EXPECT_GT(group.scratch->reads, group.scratch->damaged_read);
-  EXPECT_EQ(group.leader().status().failed_checks, 0);
 }
 
 }  // namespace

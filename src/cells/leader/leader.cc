@@ -189,7 +189,10 @@ void Leader::deal() {
     for (const Plot& plot : plots) total += plot.states;
     uint64_t before = 0;
     for (const Plot& plot : plots) {
-      Move move{lap_->bands.path_to(band), present[(before + plot.states / 2) * present.size() / total], 1};
+      Move move{lap_->bands.path_to(band),
+                present[(plots.size() == 1 ? band : (before + plot.states / 2) * present.size() / total) %
+                        present.size()],
+                1};
       move.path.insert(move.path.end(), plot.path.begin(), plot.path.end());
       tree_.apply(move);
       before += plot.states;
@@ -274,7 +277,6 @@ bool Leader::are_gifts_settled() const {
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
 // can have woken a member since.
 bool Leader::is_quiet() const {
-  if (ranges_ && !untold_.empty()) return false;                   // States may be waiting for that news.
   if (!hands_.at(setup_.config.self).has_started()) return false;  // It may have the initial state to file.
   uint64_t in_transit = 0;
   for (const auto& [member, hand] : hands_) {
@@ -344,11 +346,11 @@ void Leader::conclude(const Base& totals) {
                   outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes, most_memory_bytes_);
 }
 
-// Levels come last, since they keep nothing of what has been done. Their shares are even, and so may still
-// fit.
+// Levels come last, since they keep nothing of what has been done. But their shares are even, so they can fit
+// where one member's cells do not, however many others there are.
 void Leader::run_out_of_room(const std::string& why) {
   if (setup_.config.final_progress > 0 && !std::exchange(is_tight_, true)) return start_afresh(why);
-  const bool may_grow = setup_.has_log() && !assignment_.last_try;
+  const bool may_grow = setup_.has_log() && !assignment_.last_try && totals_.mean_fill > kShortFill / 2;
   note_ = fmt::format("{}, since {}", may_grow ? "waits for more members" : "goes on by levels", why);
   course_ = may_grow ? Course::kNeedsRoom : Course::kNeedsLevels;
 }
