@@ -1,5 +1,6 @@
 #include "merge/readers.h"
 
+#include "language/failures.h"
 #include "merge/plan.h"
 
 namespace ringcheck {
