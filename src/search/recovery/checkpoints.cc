@@ -21,6 +21,8 @@ uint64_t room_for(uint64_t bytes, uint32_t keepers) { return (2 + keepers) * byt
 // A member that has none plans its room as for one.
 uint32_t most_keepers(const EpochPlan& plan) { return std::max<uint32_t>(plan.keepers.front().size(), 1); }
 
+bool any_level(uint32_t /*level*/) { return true; }
+
 }  // namespace
 
 Checkpoints::Checkpoints(const EpochView& epoch, const Knowledge& knowledge, Share& share,
@@ -118,8 +120,11 @@ void Checkpoints::add_to(RoundReport& report) {
   const uint64_t room_bytes = log_->room_bytes();
   const uint32_t most = most_keepers(epoch_.plan);
   CheckpointCost& cost = report.checkpoint;
-  // It must fit beside the last sound one, and needs no part to spare for its first keeper.
-  cost.keepers = room_bytes >= room_for(next_bytes_, most) ? most : room_bytes >= 2 * next_bytes_ ? 1 : 0;
+  // A second keeper is not worth dropping the last sound checkpoint for.
+  cost.keepers =
+      room_bytes >= room_for(next_bytes_, most) ? most
+      : room_bytes >= room_for(next_bytes_, 1) || room_bytes + log_->bytes() >= room_for(whole_bytes_, 1) ? 1
+                                                                                                          : 0;
   const double byte_us = tuning.checkpoint_us_per_byte * (1 + most) / 2;
   // A harried group will have to write each fingerprint once, so waiting saves it only the rest.
   const uint64_t priced_bytes =
@@ -169,6 +174,13 @@ void Checkpoints::begin() {
   }
   level_ = share_.level;
   measure();
+  // The last sound checkpoint goes first only if that makes room for this one.
+  const uint64_t room_bytes = log_->room_bytes();
+  if (room_bytes < room_for(next_bytes_, cost_.keepers) &&
+      room_bytes + log_->bytes() >= room_for(whole_bytes_, cost_.keepers)) {
+    share_.saved.clear();
+    drop(any_level);
+  }
   began_us_ = setup_.now_us();
   writer_.emplace(share_);
 }
@@ -183,8 +195,7 @@ bool Checkpoints::work(bool idle) {
   if (log_ != nullptr && !pending() && log_->has_catalogs() && share_.shard.disk_bytes() > 0 &&
       log_->room_bytes() == 0) {
     share_.saved.clear();
-    drop([](uint32_t /*level*/) { return true; });
-    statistics_.note = "gives up its checkpoints, as states have overflowed and its disk is full";
+    drop(any_level);
   }
   if (writer_) {
     write_some();
