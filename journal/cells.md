@@ -48,10 +48,6 @@ Replicated checkpoints at each line would free those copies too. They were left 
 
 Retiring alone gains little, since members run ahead: `shared-inbox` on six workers held 1.25 GB in place of 1.60. So while any member is short, all keep to two bands above the line.
 
-## Members that leave
-
-A leaver is treated as lost. To hand over properly, it would send its cells and its copies, about 70 bytes a state at 11 ns on each side. That is about 1.5 µs a state, against 2 to 6 µs for searching its share again. This is computed, not measured.
-
 ## Long jobs
 
 On six busy threads, single runs:
@@ -116,7 +112,6 @@ The leader holds nothing that the members do not know, so a new one asks each fo
 
 ## Next
 
-- Checkpoints, for a power cut and for being set aside. Each member can save its cells, copies and books by itself, since one that does not come back is a loss like any other.
 - Long proofs: more bands as the line moves, with seeds for each, and copies that are freed.
 - Tables that do not fit. A cold cell could drop its table and rebuild it from its states.
 
@@ -127,3 +122,38 @@ No job above filled its workers, and the prototype's tail came at 7e9 states. Do
 ## The simulator's reach
 
 Its proofs are short, and no ambush aimed at cells. So only about 2 nights in 100 had cells inherited, and after a change elsewhere none of the test's 120 did. Those nights now also have three ambushes on a report from a busy member, and 12 in 100 do.
+
+## As the default
+
+Of 2,643 tests of the command and the cluster, one failed on cells, since it took a proof for one by levels. The campaign's calm phase found three things that no test of cells had:
+
+- A new leader counted a recovery although nobody was lost, and showed 0 states until it had taken stock.
+- The status said that messages were being searched again whenever the mean progress fell. In no order, that happens with nothing lost.
+- An alarm restarted the same search by levels. The plan now makes a search of its own.
+
+Damage to the overflow had counted as a failed check. It now sends the group back to its [checkpoint](checkpoints-of-cells.md).
+
+## Stragglers
+
+A slow member soon gives its work away, but the states for its cells still come, and a checkpoint waits for it. The leader names one whose counted work for each µs is under a quarter of the median for 5 s. States a second would accuse whoever has dear cells, and time outside its own slices whoever has a guest. This has run only on simulated clocks.
+
+## The leader of 1,000 members
+
+The real members ran in one process, on simulated clocks and the default times. Each state was given about 1 ms, so that 1e6 to 5e6 states last 8 to 10 s, and eight members were killed halfway. These are the bytes on the leader's lane, in single runs. Its processor time was not measured.
+
+| members | lists of moves | first news | the busiest later second | into the leader, at the loss |
+|---|---|---|---|---|
+| 125 | whole paths | 23 MB | 2.5 MB | 1.4 MB |
+| 500 | whole paths | 322 MB | 41 MB | 5.5 MB |
+| 125 | packed | 1.8 MB | 0.6 MB | 0.3 MB |
+| 1,000 | packed | 109 MB | 25 MB | 2.2 MB |
+
+On 1,000 it sends 1,400 to 5,500 messages a second, and gets 2,400 to 7,400.
+**The first news still grows with the square of the group**, since each member gets the whole tree. At 11 ns a byte that is about a second, once. Later news is paced by its size, so its share of the leader's time is bounded.
+From 200 members on the leader takes no cells, and links with payloads wait in line, where each was found by a scan of all peers.
+
+Two ways to end the square were weighed and not built. Relays need the leader to keep each list until all have it. If only those who forward a state told of moves, a member could learn a split that the leader never hears of, and an heir would split that cell otherwise.
+
+## One layer with levels
+
+Cells and stretches share `Membership`, and the mapping of exceptions to setbacks. Levels keep their own: a member of theirs works in one epoch while it forms the next, and ignores older terms, which a takeover needs. Sharing would trade about 15 lines for two more parameters.

@@ -1,5 +1,6 @@
 // One fault at a time, and how far back it sends the search.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
@@ -431,6 +432,24 @@ TEST_F(Recovery, RetiredSegmentsLeaveTheDisk) {
   EXPECT_LE(group.leader().status().disk_bytes, 40'000);
   restart(group.any_member(), [](MemoryDisk&) {});
   EXPECT_GE(resume(), kFaultLevel - 8);
+}
+
+// An expected failure: journal/last-checkpoint-of-levels.md.
+TEST(KnownIssue, TheLastCheckpointOfLevelsStaysUntilTheNextIsWhole) {
+  MemberConfig config = small_config();
+  config.disk_bytes = 400'000;
+  config.tuning.partitions = 64;
+  TestGroup group(lanes_model({.lanes = 3, .length = 40, .progress_lanes = 0}), config);
+  group.add_members(2);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(55));
+  MemoryDisk& disk = group.disk(group.assignment.leader);
+  ASSERT_GT(files_named(disk, "catalog"), 0);
+  group.add_members(4);
+  group.assign();
+  bool is_gone = false;
+  group.run_until([&] { return is_gone = files_named(disk, "catalog") == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_gone) << "it went first", "it went first");
 }
 
 // Nothing is retired here, and the logs with their copies outgrow two disks several times over.

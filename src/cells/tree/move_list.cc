@@ -34,7 +34,7 @@ Turn read_turn(search::Reader& in) {
 }  // namespace
 
 std::string pack(std::vector<Move> moves) {
-  std::ranges::stable_sort(moves, [](const Move& left, const Move& right) {
+  std::ranges::sort(moves, [](const Move& left, const Move& right) {
     return std::ranges::lexicographical_compare(left.path, right.path, {}, &Turn::passes, &Turn::passes);
   });
   search::Writer out;

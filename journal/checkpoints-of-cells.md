@@ -1,0 +1,50 @@
+# Checkpoints of cells
+
+## The problem
+
+Cells repair a loss from the copies that the other members keep. A power cut takes all of those, and so did setting a job aside. In a calm eighth of the night, groups also shrank from 47 workers to 2, and lost nearly all that they had found.
+
+## Options
+
+None of the first three was built, so their costs are computed.
+
+| option | why not, or why |
+|---|---|
+| Each member saves alone, and on a restore takes all old peers for lost | It needs no new rule. But all that was given as done is expanded again, 12 to 29% of the whole search, and two images can own one cell. |
+| A certificate at the cut, and all states filed into a new tree | One missing disk spoils it, and after the restore nobody has copies for the next loss. Every state also travels. |
+| Markers on every link, so that nobody stops | A million messages on 1,000 members. |
+| **Hold the group until it is quiet, and save books, states and copies** | The leader already knew when all is quiet. Books are sums, so an heir adds them up and renames its peers. A missing image is one more lost member. |
+
+The same restore serves for members that leave: their images are sent to heirs. A leaver's share can be searched again by all the others at once, but its image goes to one. So the leader compares the two, and hands over when many leave or states are dear.
+
+## The audit
+
+Rules 1 to 8 needed no change, since the books come from the disk and the tables from the states that were really read. A retired cell has no states to read, and one that was wrongly retired would find every state. Rule 9 therefore sums the territory of the cells that were retired on the leader's order.
+
+Ten more removals are planted, and the storms or the tests of checkpoints catch each. None gave a wrong `safe` in 170 storms.
+
+## Measured
+
+One run of `shared-inbox` (2 clients, 9 slots, 4.3e7 states) on three workers of a busy machine, with all three killed 3 s after the first checkpoint:
+
+| | |
+|---|---|
+| The checkpoint, at 30 s | 3.1e7 states in 1.0 GB, or 32 bytes each |
+| Lost to the kill | 3.1e6 states |
+| From the kill until it searched again | about 4 s, of which the restore took 1.5 |
+| The next checkpoint, which writes all anew | 0.9 s |
+
+The hold has not been timed on a large group. On 1,000 members, emptying the outlets should take about a second.
+
+## What went wrong
+
+- The gap was first counted from cut to cut. A hold that was longer than the gap then left the search no time at all.
+- The audit failed in 1 of about 2,200 storms: the image with the initial state was missing, and the leader that would file it again was still surveying.
+- The storms cut the power before most first checkpoints, so one planted removal needed 109 seeds. They now mostly wait for one.
+- A new leader that had no part in the search began a new epoch, and so threw away a lone worker's drained search. The old leader now goes on until it has let the new one in.
+
+## Left
+
+- Images and overflow hold the same runs twice on one disk. A member whose logs fill half of it, or that has dropped any, saves nothing.
+- A restore stops the whole group, even for one leaver.
+- An image has no second copy. If disks do not come back, their share of the lap is searched again.
