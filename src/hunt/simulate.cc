@@ -1,5 +1,7 @@
 #include "hunt/simulate.h"
 
+#include "base/error.h"
+
 namespace ringcheck {
 
 Simulator::Simulator(const Model& model, const hunt::RunOptions& options)
@@ -22,13 +24,51 @@ void Simulator::take(hunt::Bug bug) {
                                                   .work = runner_.work() + options_.shrinking_work / kCut});
 }
 
+// To confirm a hang, the replay lists all that can follow it, which takes minutes while deep queues still
+// drain. A trace goes on to the hang itself anyway, so a long one loses nothing.
+void Simulator::run_on_to_hang() {
+  constexpr uint64_t kStepsOfALongRun = 200;
+  constexpr uint64_t kMostStepsToAHang = 4096;
+  FoundViolation found = shrinker_.value().violation();
+  if (found.kind != ViolationKind::kStuck || found.depth < kStepsOfALongRun) return;
+  walking::Position at = runner_.start();
+  for (const StepId step : found.path) runner_.walker.follow(at, step);
+  walking::Walk walk = runner_.walker.start(std::move(at), options_.seed);
+  for (uint64_t steps = 0; steps < kMostStepsToAHang && walk.idle == 0; ++steps) {
+    const walking::Move move = runner_.walker.step(walk, false);
+    if (move.violation) return;
+    if (move.step == 0) break;
+    found.path.push_back(move.step);
+  }
+  if (!walk.at.may_be_quiet()) return;
+  std::optional<ViolationKind> kind;
+  runner_.ask(walk.at);
+  runner_.judge(UINT64_MAX, kind);
+  if (kind == ViolationKind::kStuck) shrinker_.emplace(runner_, hunt::Bug{*kind, std::move(found.path)});
+}
+
+void Simulator::shorten() {
+  // The shorter runs end only when the judge has answered, since it reads their state.
+  if (shorter_runs_ && (!shorter_runs_->ended() || runner_.is_asked())) {
+    if (std::optional<hunt::Bug> bug = shorter_runs_->work()) take(*std::move(bug));
+    return;
+  }
+  shorter_runs_.reset();
+  shrinker_.value().work();
+  has_ended_ = shrinker_->ended() || runner_.work() >= end_of_shrinking_;
+  if (has_ended_) run_on_to_hang();
+}
+
 bool Simulator::work() {
-  if (shrinker_ ? shrinker_->ended() || runner_.work() >= end_of_shrinking_ : runs_.ended()) return false;
-  // Those runs end only when the judge has answered, since it reads their state.
-  if (shrinker_ && (!shorter_runs_ || (shorter_runs_->ended() && !runner_.is_asked()))) {
-    shrinker_->work();
-  } else if (std::optional<hunt::Bug> bug = (shrinker_ ? *shorter_runs_ : runs_).work()) {
-    take(*std::move(bug));
+  if (has_ended_ || (!shrinker_ && runs_.ended())) return false;
+  if (!shrinker_) {
+    if (std::optional<hunt::Bug> bug = runs_.work()) take(*std::move(bug));
+    return true;
+  }
+  try {
+    shorten();
+  } catch (const InputError&) {
+    has_ended_ = true;  // Another run passes a limit of the language, which takes nothing from this one.
   }
   return true;
 }

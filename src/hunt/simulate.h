@@ -30,6 +30,8 @@ class Simulator {
 
  private:
   void take(hunt::Bug bug);
+  void shorten();
+  void run_on_to_hang();
 
   const hunt::RunOptions options_;
   hunt::Runner runner_;
@@ -37,6 +39,7 @@ class Simulator {
   std::optional<hunt::RandomRuns> shorter_runs_;
   std::optional<hunt::Shrinker> shrinker_;
   uint64_t end_of_shrinking_ = 0;
+  bool has_ended_ = false;
 };
 
 // After so much work of runs, Model::optimise() pays. A wide state takes long to compile, and its steps are

@@ -88,6 +88,7 @@ struct InductionRequest {
 struct SampleRequest {
   Variant variant;
   uint32_t depth = 0;
+  std::optional<Variant> only;
 };
 
 struct SearchRequest {
@@ -179,7 +180,9 @@ Confirmed reply_to(const InductionRequest& request) {
 }
 
 std::vector<uint8_t> reply_to(const SampleRequest& request) {
-  return sample_points(build_program(request.variant), request.depth);
+  const Program program = build_program(request.variant);
+  return request.only ? sample_points(program, build_program(*request.only))
+                      : sample_points(program, request.depth);
 }
 
 SmallOutcome reply_to(const SearchRequest& request) {
@@ -303,8 +306,10 @@ uint64_t Errands::price_states(const Search& search) const {
   return wire::decode<uint64_t>(ask("sampling the states", bytes_of(request))).value();
 }
 
-std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
-  return wire::decode<std::vector<uint8_t>>(ask("sampling runs", bytes_of(SampleRequest{variant, depth})))
+std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth,
+                                            std::optional<Variant> only) const {
+  return wire::decode<std::vector<uint8_t>>(
+             ask("sampling runs", bytes_of(SampleRequest{variant, depth, std::move(only)})))
       .value();
 }
 

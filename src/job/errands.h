@@ -34,7 +34,9 @@ class Errands {
   QueueWidths measure_queues(const Search& search) const;
   WeighedMarks weigh_marks(const Search& proof) const;
   uint64_t price_states(const Search& search) const;  // As Expansion::work, in its first levels.
-  std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
+  // `only` is the variant at the one length to sample, if there is such.
+  std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth,
+                                     std::optional<Variant> only = {}) const;
 
   // These take as long as a search.
   std::optional<SmallerViolation> try_near_wrap(const Variant& written) const;

@@ -39,7 +39,7 @@ struct Kept {
 struct DueHunt {
   uint64_t work = 0;   // As Expansion::work.
   uint32_t steps = 0;  // Of one run, at most.
-  uint32_t raises = 0;
+  uint32_t tries = 0;  // That have met a violation which does not stand.
   Bounds raised_before;
 };
 

@@ -97,6 +97,17 @@ def test_a_very_long_job_is_proved_for_every_length(tmp_path):
     assert result["states"] < 100_000
 
 
+def test_a_cover_that_only_another_length_reaches_is_not_reached(tmp_path):
+    covers = 'if (MESSAGES == 1) { cover("short"); }'
+    (tmp_path / "a.ring").write_text((LONG % covers).replace("poll(link);", 'poll(link); cover("sent");'))
+    [result] = run_json("check", tmp_path / "a.ring", status=0)
+    assert result["method"] == "forms"
+    assert [cover["name"] for cover in result["coverage"]["covers"] if cover["reached"]] == ["sent"]
+    (tmp_path / "b.ring").write_text((LONG % "").replace("poll(link);", 'poll(link); if (n + 2 > MESSAGES) '
+                                                         '{ if (n == 0) { cover("alone"); } }'))
+    run("check", tmp_path / "b.ring", "--require-covers", status=3)
+
+
 def test_a_violation_of_another_length_is_not_the_jobs(tmp_path):
     (tmp_path / "a.ring").write_text(LONG % "assert(MESSAGES != 1);")
     done = run("check", tmp_path / "a.ring", "--max-time=4s", "--workers=1", status=3)

@@ -77,6 +77,7 @@ const std::vector<Recipe>& recipes() {
       {Shelf::kProofs, "standby-replay", {{"MESSAGES", "10"}, {"BUG", "VALID_FLAG"}}},
       {Shelf::kHunts, "credit-ring", {{"MESSAGES", "24"}}},
       {Shelf::kHunts, "fetch-add-tail", {{"MESSAGES", "16"}}},
+      {Shelf::kHunts, "credit-ring", {{"SLOTS", "6"}, {"MESSAGES", "14"}, {"BUG", "EARLY_CREDIT"}}},
       {Shelf::kHunts, "fetch-add-tail", {{"MESSAGES", "10"}, {"BUG", "NO_SETTLE"}}},
       {Shelf::kHunts, "standby-replay", {{"MESSAGES", "10"}, {"BUG", "VALID_FLAG"}}},
   };

@@ -78,17 +78,23 @@ void add_short_points(const Program& fixed, std::span<const uint8_t> reached, co
   }
 }
 
+std::vector<uint8_t> sample_points(const Program& program, const Program& fixed) {
+  const Simulation runs = simulate(*compile(fixed), {}, [](const hunt::RunCounts& so_far, bool) {
+    return so_far.steps + so_far.started >= kSampledSteps;
+  });
+  std::vector<uint8_t> flags(program.points.count);
+  add_points(fixed, runs.outcome.coverage, program, flags);
+  return flags;
+}
+
 std::vector<uint8_t> sample_points(const Program& program, uint32_t depth) {
   std::vector<uint8_t> flags(program.points.count);
   const auto is_reached = [&](const Points::Goal& goal) { return flags[goal.point] != 0; };
   const int64_t telling = telling_length(program);
   for (const int64_t length : {telling + depth, 2 * telling, telling, least_length(program)}) {
     try {
-      const Program fixed = build_program(at_length(program, length));
-      const Simulation runs = simulate(*compile(fixed), {}, [](const hunt::RunCounts& so_far, bool) {
-        return so_far.steps + so_far.started >= kSampledSteps;
-      });
-      add_points(fixed, runs.outcome.coverage, program, flags);
+      std::ranges::transform(sample_points(program, build_program(at_length(program, length))), flags,
+                             flags.begin(), std::bit_or());
     } catch (const InputError&) {
       continue;  // The variant does not have that length.
     }

@@ -17,6 +17,22 @@ Facts facts_before(const Turn& turn) {
   return wire::decode<Facts>(turn.stage.facts.any.value().before).value();
 }
 
+// A proof for every length counts a cover that a run of any one has reached. Here only the job's own will do.
+void keep_covers_of_own_length(JobVerdict& verdict, const Errands& errands) {
+  LengthFacts& length = verdict.length.value();
+  const std::vector<Points::Goal>& covers = verdict.program->points.goals;
+  length.short_points.clear();
+  length.possible_covers.clear();
+  if (covers.empty()) return;
+  const std::vector<bool> allowed = verdict.reached();
+  const std::vector<uint8_t> reached =
+      errands.sample_points(verdict.program->variant, 0, verdict.job->variant);
+  for (uint32_t cover = 0; cover < covers.size(); ++cover) {
+    if (allowed[covers[cover].point] && reached[covers[cover].point] == 0)
+      length.possible_covers.push_back(cover);
+  }
+}
+
 }  // namespace
 
 bool needs_any_length(const Stage& stage) {
@@ -52,6 +68,7 @@ Move end_any_length(Turn& turn) {
   if (!turn.stage.facts.any || turn.has_ended_before) return Move::kEnd;
   if (JobVerdict& verdict = turn.verdict.value(); verdict.is(Verdict::kSafe)) {
     verdict.job = turn.stage.submitted;
+    keep_covers_of_own_length(verdict, turn.errands);
     return Move::kEnd;
   }
   turn.next = facts_before(turn);

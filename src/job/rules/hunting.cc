@@ -25,7 +25,7 @@ constexpr uint64_t kMostStatesThatEarn = 1'000'000'000'000;
 
 constexpr uint64_t kStepsOfAMessage = 30;
 constexpr uint64_t kMostStepsOfARun = 2'000'000;  // Enough for the wrap of a 16-bit counter.
-constexpr uint32_t kMostRaisesOfAHunt = 3;
+constexpr uint32_t kMostTriesOfAHunt = 5;
 
 bool may_hunt(const Program& job, const PlanOptions& options) {
   return options.hunts && !options.exhaustive && !options.chosen && !options.limits.max_depth &&
@@ -83,13 +83,12 @@ void begin(Turn& turn, uint64_t work) {
   if (late_receives_lose_no_run(searched)) next.room.raised.merge(all_late_receives(searched));
 }
 
-// Gives whether it hunts again, with the room that the trace may have lacked.
-bool raises_room(Turn& turn, DueHunt hunt, const Needs& needs) {
-  if (!needs.wants_room() || hunt.raises++ == kMostRaisesOfAHunt) return false;
-  std::optional<Bounds> larger = raise_bounds(*turn.stage.job, turn.next.room.raised, needs);
-  if (!larger) return false;
-  turn.next.room.raised = *std::move(larger);
-  hunt.work = std::max<uint64_t>(hunt.work / 2, 1);
+// After a find that does not stand: with other runs, and with the room that its trace may have lacked.
+bool hunts_again(Turn& turn, DueHunt hunt, const Needs& needs) {
+  if (++hunt.tries == kMostTriesOfAHunt) return false;
+  Bounds& raised = turn.next.room.raised;
+  if (needs.wants_room()) raised = raise_bounds(*turn.stage.job, raised, needs).value_or(raised);
+  hunt.work = std::max<uint64_t>(hunt.work / 3 * 2, 1);
   turn.next.hunt = std::move(hunt);
   return true;
 }
@@ -169,7 +168,7 @@ Move end_hunt(Turn& turn) {
     if (turn.is_stopped) return Move::kPass;
     const std::optional<Replayed> unsettled =
         turn.keep(turn.due, {.verdict = Verdict::kViolation, .violation = outcome.violation});
-    if (!unsettled || raises_room(turn, hunt, unsettled->needs)) return Move::kGoOn;
+    if (!unsettled || hunts_again(turn, hunt, unsettled->needs)) return Move::kGoOn;
     ++turn.next.hunts;  // A longer one would meet the same.
   } else {
     note_clean_runs(turn);
