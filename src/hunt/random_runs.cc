@@ -16,8 +16,6 @@ constexpr uint64_t kMeasuredRuns = 8;
 constexpr uint64_t kMostRunsOfASlice = 16;
 constexpr uint64_t kFewRuns = 4;
 constexpr uint64_t kLikelyStepsOfAMessage = 8;
-constexpr uint64_t kLongRun = 1024;
-constexpr uint64_t kShareOfShortRuns = 4;  // Of the steps, where whole runs are long.
 constexpr uint64_t kLeastLength = 8;
 constexpr uint64_t kMostFaults = 16;
 constexpr uint64_t kMostIdleSteps = 32;
@@ -52,7 +50,7 @@ std::vector<uint64_t> moments(Dice& dice, uint64_t count, uint64_t length) {
 
 bool RandomRuns::ended() const {
   const bool has_had_enough = counts_.started >= options_.runs ||
-                              (lengths_.size() >= kFewRuns && runner_.work() >= options_.ample_work);
+                              (counts_.started >= kFewRuns && runner_.work() >= options_.ample_work);
   return (!trunk_ && has_had_enough) || runner_.work() >= options_.work;
 }
 
@@ -64,7 +62,7 @@ void RandomRuns::begin_trunk() {
                                 .most_steps = options_.max_steps,
                                 .judging_odds = dice.any_scale(8, 13)});
   const uint64_t longest = lengths_.empty() ? UINT64_MAX : std::ranges::max(lengths_);
-  if (longest > kLongestExploredRun || lengths_.size() < kMeasuredRuns || dice.one_in(2))
+  if (longest > kLongestExploredRun || counts_.started <= kMeasuredRuns || dice.one_in(2))
     return plan_moments(run, dice);
   run.walk.explores = true;
   run.most_steps = std::min(options_.max_steps, 4 * (longest + kLeastLength));
@@ -76,12 +74,9 @@ void RandomRuns::plan_moments(Run& run, Dice& dice) const {
   uint64_t length = lengths_.empty() ? likely_length(runner_.model) : lengths_[dice.below(lengths_.size())];
   length = std::min(length + kLeastLength, options_.max_steps);  // A fault may have cut that run short.
   // Some bugs need no lap, and runs that never end must not take all the time.
-  if (length == options_.max_steps ? !dice.one_in(8)
-      : length > kLongRun          ? steps_of_short_runs_ * kShareOfShortRuns <= counts_.steps
-                                   : dice.one_in(6)) {
-    const uint64_t scales = std::max<uint64_t>(std::bit_width(length), 4);
-    length = std::min({length, dice.any_scale(3, scales), dice.any_scale(3, scales)});
-    run.most_steps = std::min(run.most_steps, 4 * length + dice.any_scale(7, 11));
+  if (length == options_.max_steps ? !dice.one_in(8) : dice.one_in(6)) {
+    length = std::min(length, dice.any_scale(3, std::max<uint64_t>(std::bit_width(length), 4)));
+    run.most_steps = std::min(run.most_steps, 4 * length + 1024);
   }
   run.changes = moments(dice, dice.any_scale(0, 5), length);
   // Some faults have no budget, and some bugs need one to be left unspent.
@@ -146,7 +141,7 @@ void RandomRuns::end_run() {
   if (trunk_->last_tries > 0 && last_chance_) return try_last_chance();
   counts_.done += trunk_->was_done ? 1 : 0;
   counts_.aborted += trunk_->walk.could_abort ? 1 : 0;
-  if (lengths_.size() < kMeasuredRuns && trunk_->most_steps == options_.max_steps)
+  if (counts_.started <= kMeasuredRuns && trunk_->most_steps == options_.max_steps)
     lengths_.push_back(trunk_->fresh_steps);
   trunk_.reset();
 }
@@ -168,7 +163,6 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
   }
   path_.push_back(move.step);
   ++counts_.steps;
-  steps_of_short_runs_ += trunk_->most_steps < options_.max_steps ? 1 : 0;
   ++run.steps;
   if (move.violation) return move.violation;
   if (walk.idle == 0) run.fresh_steps = run.steps;

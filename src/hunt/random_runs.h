@@ -26,7 +26,7 @@ struct RunOptions {
   uint64_t runs = UINT64_MAX;        // From the initial state. Probes do not count.
   uint64_t max_steps = 100'000;      // Of one run.
   uint64_t work = UINT64_MAX;        // Of all runs, as Expansion::work.
-  uint64_t ample_work = UINT64_MAX;  // Past this, it begins no run once it has had a few whole ones.
+  uint64_t ample_work = UINT64_MAX;  // Past this, it begins no run once it has had a few.
   uint32_t aim = kNone;              // As for a Walker. Only a Simulator heeds these two.
   uint64_t shrinking_work = 2'000'000'000;
 };
@@ -88,8 +88,7 @@ class RandomRuns {
 
   Runner& runner_;
   const RunOptions options_;
-  std::vector<uint64_t> lengths_;  // Of the first whole runs.
-  uint64_t steps_of_short_runs_ = 0;
+  std::vector<uint64_t> lengths_;  // Of the first runs.
   std::optional<Run> trunk_;
   std::optional<Run> probe_;
   std::optional<Chance> last_chance_;  // Of the trunk.
