@@ -42,7 +42,7 @@ std::vector<Entry> entries_of(const Night& night, const std::string& file, const
       if (by_id.contains(size.job)) entry.jobs.push_back(by_id.at(size.job));
     }
   }
-  std::ranges::stable_sort(entries, {}, &Entry::is_old_bug);
+  std::ranges::sort(entries, {}, [](const Entry& entry) { return std::pair(entry.is_old_bug(), entry.row); });
   return entries;
 }
 
