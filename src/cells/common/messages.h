@@ -32,6 +32,8 @@ struct Pace {
   uint64_t gather_us = 2000 * message_us;  // How long the first deal waits for members that compile.
 };
 
+inline constexpr double kShortFill = 0.5;  // As Report::fill.
+
 struct Hello {
   bool drops_images = false;
 };
@@ -155,6 +157,7 @@ struct Report {
   uint64_t found = 0;    // States, which over all members count none twice,
   uint64_t unfound = 0;  // once these are taken off.
   uint64_t expanded = 0;
+  std::vector<uint64_t> expanded_by_band;
   uint64_t progress = 0;  // The sum of theirs.
   uint64_t searching_us = 0;
   uint64_t scouting_us = 0;  // Of that.

@@ -9,8 +9,9 @@
 namespace ringcheck::cells {
 namespace {
 
-constexpr uint32_t kDueBands = 2;    // Above the line, while memory is short.
-constexpr uint32_t kDealtBands = 8;  // Above the line, in any case.
+constexpr uint64_t kMostRedoneShare = 16;  // Of the states that a lap has expanded.
+constexpr uint32_t kDueValues = 2;         // Above the line, while memory is short.
+constexpr uint32_t kDealtBands = 8;        // Above the line, in any case.
 constexpr uint64_t kCalmGapsPerAudit = 4;
 
 }  // namespace
@@ -114,19 +115,29 @@ bool Leader::should_end_early() const {
   return ranges_ && !plan_lap({.hints = ranges_->hints()}, setup_.config, hands_.size(), false).by_ranges;
 }
 
+// What has been expanded from there on goes into the base, and is expanded again.
+uint32_t Leader::soonest_horizon() const {
+  uint32_t horizon = horizon_;
+  for (uint64_t redone = 0; horizon > std::max(line_ + 1, audited_line_); --horizon) {
+    for (const auto& [member, hand] : hands_)
+      redone += hand.report.expanded_by_band.empty() ? 0 : hand.report.expanded_by_band[horizon - 1];
+    if (redone * kMostRedoneShare > totals_.expanded || (ranges_ && horizon <= ranges_->untouched_band()))
+      break;
+  }
+  return horizon;
+}
+
 // Members that run ahead keep the line from moving, which matters only when memory is short. An audit that
 // is tried while states are still on their way just fails, and is tried again.
 void Leader::sweep() {
   const bool is_short = totals_.is_short_of_memory || is_tight_;
   if (is_short) short_us_ = now_us_;
   const uint32_t before = horizon_;
-  if (should_end_early()) {
-    const uint32_t soonest = ranges_ ? ranges_->untouched_band() : line_ + kDueBands;
-    horizon_ = std::min(horizon_, std::max({soonest, line_ + 1, audited_line_}));
-  }
+  if (should_end_early()) horizon_ = std::min(horizon_, soonest_horizon());
   horizon_ = std::max(horizon_, totals_.pinned_bands);
   const bool holds_back = is_short || (due_bands_ < horizon_ && now_us_ - short_us_ < pace_.report_us);
-  const uint32_t due_bands = holds_back ? std::min(line_ + kDueBands, horizon_) : horizon_;
+  const uint32_t due_bands =
+      holds_back ? std::min(line_ + (lap_->bands.shift > 0 ? 1 : kDueValues), horizon_) : horizon_;
   if (std::exchange(due_bands_, due_bands) != due_bands || horizon_ != before) tell_all({});
   const uint32_t line = std::min(least_band(), horizon_ - 1);
   const uint64_t gap_us = news_gap_us() * (is_short || ranges_ ? 1 : kCalmGapsPerAudit);

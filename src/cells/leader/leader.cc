@@ -209,7 +209,7 @@ void Leader::begin_search() {
 void Leader::admit_newcomers() {
   std::optional<std::string> welcome;
   for (auto& [member, hand] : hands_) {
-    if (hand.has_started() || !hand.has_obeyed() || (hand.is_leaving && !has_last_copy(member))) continue;
+    if (hand.has_started() || !hand.has_answered() || (hand.is_leaving && !has_last_copy(member))) continue;
     if (!welcome) {
       News news{.lost = {lost_.begin(), lost_.end()},
                 .has_heirs = true,

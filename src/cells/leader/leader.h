@@ -81,8 +81,7 @@ class Leader {
 
   // Over all bands.
   static constexpr size_t kMembersOfAFreeLeader =
-      200;                                   // It then takes no cells, since a split would stall it.
-  static constexpr double kShortFill = 0.5;  // As Report::fill.
+      200;  // It then takes no cells, since a split would stall it.
 
   // Of the members that are present.
   struct Totals {
@@ -193,6 +192,7 @@ class Leader {
   bool has_ranges_to_deal() const;
   void deal_ranges();
   bool should_end_early() const;
+  uint32_t soonest_horizon() const;
   void sweep();
   uint32_t least_band() const;
   void move_line(uint32_t line, uint64_t states);

@@ -17,7 +17,7 @@ constexpr double kMostRangesOfAValue = 4;  // By their time. A larger value is s
 constexpr double kValuesForRanges = 4;     // For each member. With fewer, values are shared too,
 constexpr double kLeastSharedGaps = 64;    // unless a member's share would be under so many Pace::message_us.
 constexpr double kRangesOfAWideBand = 16;  // By their time, for each member.
-constexpr uint64_t kFirstWideValues = 8;   // Of a band, while nothing is known.
+constexpr uint64_t kFirstWideValues = 2;   // Of a band, while nothing is known.
 
 constexpr double kRoundsLeft = 2;     // Ranges shrink so that each member has so many to come in the lap,
 constexpr double kMostShrinking = 8;  // but only by this factor.

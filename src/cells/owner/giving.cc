@@ -12,7 +12,7 @@ constexpr uint64_t kGiftsPerFullCell = 2;  // By their states. A larger gift wou
 // In states moved for each that waits. Above the first a split is tried, and above the second nothing is
 // given.
 constexpr double kGoodPrice = 8;
-constexpr double kMostPrice = 64;
+constexpr double kMostPrice = 64;  // Unless room is short, since a gift leaves two more copies of its states.
 
 struct Offer {
   Node node = kRoot;
@@ -62,7 +62,7 @@ Cell* fullest_cell(const Holdings& holdings) {
 
 }  // namespace
 
-void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states) {
+void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states, bool is_short_of_room) {
   const uint64_t half = holdings.backlog() / 2;
   bool has_split = false;
   for (uint64_t gifts = 0, given = 0; gifts < kMostGifts && 2 * given < half; ++gifts) {
@@ -81,7 +81,7 @@ void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states) {
       holdings.split(fullest, true);
       offer = best_offer(holdings, half - given, fixed_states);
     }
-    if (costs_over(kMostPrice)) return;
+    if (costs_over(is_short_of_room ? kGoodPrice : kMostPrice)) return;
     holdings.give(offer.node, to);
     given += offer.backlog;
   }

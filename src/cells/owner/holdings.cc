@@ -12,6 +12,7 @@ constexpr uint64_t kUsualStateBytes = 48;  // In a cell. A wider state takes abo
 constexpr uint64_t kCellsPerMemory = 64;
 constexpr uint64_t kLeastCellBytes = 2 << 20;  // The open blocks of smaller ones would fill the memory.
 constexpr uint64_t kCellsPerSmallMemory = 12;
+constexpr uint64_t kRestoresPerRelief = 64;
 constexpr uint64_t kTurnStates = 8192;
 constexpr size_t kMostCandidateBytes = 4 << 20;  // settle() takes them all in one call.
 constexpr size_t kMostSentLately = 1 << 17;
@@ -270,6 +271,7 @@ void Holdings::end_batch(Cell& cell, std::span<const uint64_t> records) {
 }
 
 Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done) {
+  if (++restores_ % kRestoresPerRelief == 0) store_.relieve();
   return in_rounds(records, [&] {
     route(below, nullptr);
     for (size_t index = 0; index < count_; ++index) {
@@ -283,7 +285,8 @@ Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_do
       check_own_work(insertion == shard::Insertion::kNew, "a cell has had a state twice");
       auto& cell = static_cast<Cell&>(*probe.partition);
       cell.states_at_birth = ++cell.states;
-      is_done ? cell.done.add(probe.record) : add_waiting(cell, probe);
+      if (!is_done) add_waiting(cell, probe);
+      if (is_done && !cell.is_pinned) cell.done.add(probe.record);
     }
   });
 }

@@ -32,6 +32,7 @@ class Holdings {
   Cell* cell_at(Node leaf) const { return leaf < cells_.size() ? cells_[leaf].get() : nullptr; }
   std::vector<Cell*> live_cells() const;
   bool has_all_logs() const;  // No live cell is pinned.
+  void relieve() const { store_.relieve(); }
   shard::Overflow& overflow() { return overflow_; }
   const Bands& bands() const { return bands_; }
   void begin(const Bands& bands);  // Before any state is filed.
@@ -126,6 +127,7 @@ class Holdings {
   std::array<std::deque<Node>, kMostBands> queues_;  // Some of their cells may be gone.
   uint64_t turn_states_ = 0;                         // That the first cell has had in its turn.
   uint64_t turns_ = 0;
+  uint64_t restores_ = 0;
   std::vector<Node> large_;
 
   // The round in hand.

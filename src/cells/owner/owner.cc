@@ -153,7 +153,8 @@ bool Owner::obey(const News& news) {
 bool Owner::obey(const GiftOrder& order) {
   Peer& to = post_.peer(order.to);
   const uint64_t waiting_us = backlog_us();
-  if (waiting_us > 2 * pace_.hungry_us) share_work(holdings_, to, backlog() * pace_.gift_us / waiting_us);
+  if (waiting_us > 2 * pace_.hungry_us)
+    share_work(holdings_, to, backlog() * pace_.gift_us / waiting_us, space_.fill() > kShortFill);
   post_.send(to, search::encode(Parcel::kNoMore));
   return has_news_ = true;
 }
@@ -407,7 +408,7 @@ bool Owner::work() {
     }
     if (porter_.send()) worked = has_traffic_ = true;
     const bool had_post = !post_.is_empty();
-    worked = post_.flush(now_us_, backlog_us()) || worked;
+    worked = post_.flush(now_us_, backlog_us(), holdings_.least_band()) || worked;
     has_traffic_ = has_traffic_ || had_post;
     charge(has_work() ? Activity::kExchanging : Activity::kWaiting);
   }
@@ -446,9 +447,9 @@ void Owner::report() {
   report.moves = pack(std::exchange(untold_, {}));
   report.speed = recent_own_us_ >= static_cast<double>(pace_.rich_us) ? recent_work_ / recent_own_us_ : 0;
   report.is_idle = is_idle();
-  report.least_band =
-      to_file_.size() + to_expand_.size() > 0 || porter_.has_filing() ? 0 : holdings_.least_band();
+  report.least_band = to_expand_.size() > 0 || porter_.has_filing() ? 0 : holdings_.least_band();
   report.scouting_us = scouting_us_;
+  for (const Tally& band : books_.expanded.of_band) report.expanded_by_band.push_back(band.count);
   report.fill = space_.fill();
   report.copies_fill = space_.copies_fill();
   report.pinned_bands = holdings_.pinned_bands();

@@ -16,6 +16,7 @@ void Porter::make_piece(const Base& next, const Base& own) {
   Vault::Held held{{}, std::make_unique<Pile>(vault_.store)};
   for (Cell* cell : holdings_.live_cells()) {
     if (cell->region.least_progress() < next.line) continue;
+    holdings_.relieve();
     holdings_.for_runs(*cell, [&](std::string_view run, bool /*is_done*/) { held.pile->add(run, 0); });
     held.states += cell->tally();
   }
@@ -65,6 +66,7 @@ void Porter::take(MemberId from, std::string_view payload) {
   if (!reader.ok()) throw search::Setback{search::Setback::kFailedCheck, "a piece is malformed"};
   std::unique_ptr<Pile>& pile = arriving_[from];
   if (!pile) pile = std::make_unique<Pile>(vault_.store);
+  holdings_.relieve();
   if (!end) return pile->add(reader.rest(), 0);
   Vault::Held held{end->piece.states, std::move(pile)};
   if (held.states.count == 0) return;

@@ -7,6 +7,8 @@ namespace ringcheck::cells {
 namespace {
 
 constexpr size_t kFullPerWindow = 9;  // An outlet of this part of a window goes at once, in about one frame.
+// The last states of a band hold up the line, and each of their steps would wait its turn among all peers.
+constexpr double kStragglerUrgency = 1'000;
 constexpr size_t kMostWaitingWindows = 16;
 
 }  // namespace
@@ -43,7 +45,7 @@ void Post::empty_outlet(Peer& peer) {
 
 // Messages are paced, and the outlet that has waited most, by its bytes and its age, goes first. A member
 // that is short of work hurries, since others then tend to be.
-bool Post::flush(uint64_t now_us, uint64_t backlog_us) {
+bool Post::flush(uint64_t now_us, uint64_t backlog_us, uint32_t own_band) {
   now_us_ = now_us;
   const uint64_t gap_us =
       std::clamp(backlog_us / std::max<size_t>(waiting_.size(), 1), pace_.idle_gap_us, pace_.busy_gap_us);
@@ -59,7 +61,8 @@ bool Post::flush(uint64_t now_us, uint64_t backlog_us) {
     }
     waiting_bytes += bytes;
     const auto age_us = static_cast<double>(now_us - peer->since_us + 1);
-    const double urgency = static_cast<double>(bytes) * age_us * age_us;
+    const double urgency =
+        static_cast<double>(bytes) * age_us * age_us * (peer->least_band < own_band ? kStragglerUrgency : 1);
     if (is_due && urgency > most_urgency && !lane_to(*peer).blocked()) {
       best = peer;
       most_urgency = urgency;

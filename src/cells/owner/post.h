@@ -3,6 +3,7 @@
 // thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string_view>
@@ -28,6 +29,7 @@ struct Peer {
   shard::RecordWriter outlet;
   Tally unsent;
   uint64_t since_us = 0;  // When the first of those came.
+  uint32_t least_band = 0;
 
   Pile kept;     // All that it was sent or given, but for the outlet.
   Pile trusted;  // All that it gave as done.
@@ -49,14 +51,16 @@ class Post {
     }
     if (to.unsent.count == 0) {
       to.since_us = now_us_;
+      to.least_band = band;
       waiting_.push_back(&to);
     }
+    to.least_band = std::min(to.least_band, band);
     to.outlet.add(probe.record);
     to.unsent += tally;
   }
   void send(Peer& to, std::string_view head, std::string_view body = {});
   // Sends the outlets that are due. True if it should be called again at once.
-  bool flush(uint64_t now_us, uint64_t backlog_us);
+  bool flush(uint64_t now_us, uint64_t backlog_us, uint32_t own_band);
   void count_arrival(Peer& from) const { from.in_transit -= link_weight(from.id, self_); }
   void lose(Peer& peer);
 

@@ -13,6 +13,19 @@ constexpr uint64_t kPinnedShare = 16;     // Logs are dropped for this much at a
 
 }  // namespace
 
+Room::Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault)
+    : setup_(setup), store_(store), post_(post), holdings_(holdings), vault_(vault) {
+  store.relieve = [this] { relieve(); };
+}
+
+// Tables and the states that wait may be in use, so it leaves out step 2.
+void Room::relieve() {
+  while (store_.arena.crowded()) {
+    const std::vector<Cell*> cells = holdings_.live_cells();
+    if (!spill_piles(cells) && (store_.arena.can_spill || !pin_cold_cells(cells))) return;
+  }
+}
+
 bool Room::spill_piles(const std::vector<Cell*>& cells) {
   std::vector<Pile*> piles;
   for (auto& [id, peer] : post_.peers()) piles.insert(piles.end(), {&peer.kept, &peer.trusted});

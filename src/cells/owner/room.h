@@ -19,8 +19,9 @@ namespace ringcheck::cells {
 
 class Room {
  public:
-  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault)
-      : setup_(setup), store_(store), post_(post), holdings_(holdings), vault_(vault) {}
+  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault);
+  Room(const Room&) = delete;
+  Room& operator=(const Room&) = delete;
 
   // Does a few milliseconds of that, if any is due. True if it did.
   bool make(uint64_t now_us);
@@ -29,6 +30,7 @@ class Room {
   double copies_fill() const;  // The part of that which the end of a lap would free.
 
  private:
+  void relieve();
   bool spill_piles(const std::vector<Cell*>& cells);
   bool pin_cold_cells(std::vector<Cell*> cells) const;
 

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <new>
 #include <optional>
 #include <string>
@@ -26,6 +27,8 @@ struct Store {
   shard::Arena arena;
   shard::PageFile file;
   const size_t words;
+  // Set by Room. Whatever takes much memory in one call of work() calls it between two runs of records.
+  std::function<void()> relieve = [] {};
   uint64_t serials = 0;  // The last that a pile took.
 
   // Buffers that all piles share: a run, and the page that was last read from disk.
