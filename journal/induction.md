@@ -9,7 +9,7 @@ production rings have 128 or more. Ideal reductions would at most double the slo
 A throwaway prototype in Python proved seven of our rings that way, at 64 or 128 slots, in 12 to 61 s. It proved 5 of 34 unseen files, and no coupled one.
 It had three known holes. Two other prototypes, learnt projections and a search of the corners, saved no time and found fewer bugs than random runs.
 
-`src/induction` is the product's version. **No verdict rests on it yet.** Seconds below are processor time of single runs on a busy machine.
+`src/induction` is the product's version. **A job uses it only under `RINGCHECK_INDUCTION=1`.** Seconds below are processor time of single runs on a busy machine.
 
 ## Which z3, and how
 
@@ -21,9 +21,9 @@ It had three known holes. Two other prototypes, learnt projections and a search 
 | The `z3` program, over pipes | No linking. | It is not static either, and a proof has 10,000 small queries. Not tried. |
 | Our own solver | No dependency. | It would be trusted code that nobody else tests. |
 
-We use Debian's, and **only `rc_induction` links it, which `ringcheck` does not link**. So the portable build, the package and the start of `check` are as they were.
-When jobs come to use it, the prover should be a second program, which they call as they call the compiler's child. The portable archive can carry it with its
-libraries, as it does etcd. A worker that lacks it, or has another version of z3, must not take such a job: `rlimit` counts the same only within one version.
+We use Debian's, in a second program, `ringcheck-prover`, which a job calls as it calls the compiler's child. It serves only its own build. The package installs it, and the portable archive
+carries it with its libraries, as it does etcd. The single static file lacks it, and its job then ends `incomplete`, naming the program: that must be settled before induction is the default.
+`rlimit` counts the same only within one version of z3, and nothing checks yet that workers have the same.
 
 Effort is z3's `rlimit`, plus weights for our own work: terms made, moves run, pairs of features compared. A unit takes 0.12 to 0.25 µs. At first only z3 and the moves were counted,
 and tiny random variants with many features then took many seconds within a small budget. z3 shows its count as a `double` past 2³², which crashed the first long attempt.
@@ -111,20 +111,99 @@ Ten bugs were planted in the rules, one at a time, such as "no notice is delayed
 The mapping could not have shown it: it runs one program at one length. It is as blind to raised default bounds and to the ranking of cycles, which only verdicts test.
 That reading left out `logs`, `memory`, `replies`, `regions`, `flow` and `logic/`.
 
-## What stands in the way
+## The first whole reading
 
-With 2·10⁸ units each, about 40 s, it proved none of the six held-out protocols. Three were refused, one had a source that changes while it is sent, and two ran out of effort. Nothing was tuned on them.
+One who had not written it went through every file against `docs/fabric.md`, and wrote 30 small variants against doubtful points. **It found no wrong proof.**
+
+| part | what was checked | found |
+|---|---|---|
+| `logic/` | Each normal form, with negative operands. That `unwrapped` keeps remainders. That a definition never hides a symbol which an outer scope has assumed, and that each cache dies with its scope. That bounds come only from the length's symbol. | Nothing. |
+| `check/` | That a record which is absent stays so. That a slot's old record is dropped only if it is surely replaced. | Nothing held a fact to the state's own symbols. One on a move's input would have been assumed and proved for one value only. The guess makes none, and loading now refuses it. |
+| `logs` | Each `known` formula, for each stage's subset of sums. Signaled sums of sites that always signal. | Nothing. |
+| `memory` | Sources: own stores before and behind the post, another thread's, a peer in error, a request that has left its queue. Early words: of one write, under `placement = any`, at a seal, behind reads and atomics. | Nothing. |
+| `replies` | That a bag's add can move to its update. That an acknowledged add holds back later placements, and that a move which it holds back can be put off. Dropped atomics. Results after each kind of error. | Results may now land until the first error completion, which fabric 7 came to allow on the same day. |
+| `regions` | Why a barred site never runs again. A write that is partial at a `revoke`. An `imm` behind its word. Orphans, which the flag for denials already covers. | Nothing. |
+| `flow`, `values`, `layout`, `sites` | Operands that can fail, empty `any`, spans past an array's end, results that do not fit, compare-and-swap on `mod` words, keys past 255, failing covers, notices' forms, overlapping rings. | `fence` was never evaluated. The front end happens to evaluate an operand that can fail beforehand, so no proof was wrong. It is evaluated now. |
+| `path`, `transactions` | Alarms on records of the same move, promises at a shared completion queue, picks after a post. | Records that a thread makes at its start would have been lost. None could be made until `var` arrays became rings. |
+
+## In a job
+
+Induction is a preparation of the plan, behind the first random runs, so that it delays no bug which those find. It can end the job only as `safe`.
+
+| decision | why |
+|---|---|
+| One unit of effort for each 12 expected states, from 5·10⁶ to 10⁹ | That is 16 ns a state: 5% of a search at 10 µs a state on 32 cores, and 0.4% of its processor time at 4 µs. **It is computed, not measured**, and the estimate can be 60 times off. |
+| At least 6·10⁷ for `any` at real sizes | By the estimate alone, `pull-credits` got no attempt, and its forms had not ended after 60 s. A form costs several times a state. |
+| An attempt after forms have failed | Two streams of one length have no proof by forms, and one by induction in 0.2 s. |
+| A fixed length tries `any` first | Short fixed lengths guess worse. |
+| The searches confirm at the survey's first clean sizes, or else at 2 of everything | The smallest copy that keeps all relations of `faa-revoke`'s sizes had not ended after 3 minutes. |
+
+A wrong guess: a lap was taken to be an array's first dimension. In the examples that counts rings, so they were confirmed at 2 messages. Only their caveats, of covers that were never reached, showed it.
+
+Through `check --workers 1`, with all checks, at 128 slots and every length: the seven examples took 1 to 7 s in the run that had that mistake, and `pull-credits` 1.9 s after it. `faa-revoke` with a fault took 150 s.
+
+## The first coupled protocol
+
+`faa-revoke` with a fault, at 128 slots, batches of 8 and a window of 32, has 480 control states, 23 views and 90 features. It takes 9.6·10⁸ units, so **it only just fits a job's 10⁹**.
+
+The earlier guess was that chance equations hid true ones on the standby. Nothing below deals with those, and yet that alarm did not come back. The rows are in the order in which they were made; each is one run.
+
+| change | effect |
+|---|---|
+| Facts of a queue's entries speak only of the entry, and all control states share them. No move that adds no entry can then break one, so it needs no query. | At 16 slots, sampling ended in 14 s, where it had not in 45. Three of nine rings lost their proofs. |
+| But a site that posts once or twice keeps facts for each control state, since its message tells of the state. | They have them again, at 10 to 20% less effort than before. |
+| All control states are visited again once, and not each time that a shared fact gives way. No sum is bounded by the length. | Before, 4,300 visits had not ended. |
+| A large bound that z3 takes past the next size is dropped for its whole phase. Tables of terms are flat, and values are asked for only of a counterexample. | 700 visits took 55 s for 75. These were not measured apart. |
+| Counters join families closest first. | **This was the false alarm.** The standby's count had joined the cursors, since most runs fail over early. That kept out the count plus its base. |
+| A stage's count is finite while its own site posts nothing, and not only while the whole log does not. | The polling loop's unrolling no longer passes the limit on a formula's size. |
+| Nothing is placed behind a hidden error. | **Proved.** Before, a read could succeed for ever behind a write that had failed unseen. |
+| A deadlock is sought at the first visits. | A template that lacks the split by the length fails early, and not at its end. |
+
+Only a quarter of the queries gave a counterexample. So checking only the facts in unsatisfiable cores would gain less than it seemed, and was not built. Nor was learning at small sizes: at 8 and 16 slots
+the same attempt was no quicker, probably since thresholds that lie side by side give way one by one.
+
+## Other rules
+
+| rule | needed by |
+|---|---|
+| `&`, `\|` and `^` with any constant | `stripes-flush` |
+| A loop with no step is an alarm where it is reached, and no refusal | likewise: one over the live rails |
+| Ids that differ by a constant are different sites; a running maximum gains at least 1; the least of two variables is a feature | likewise. With these it is proved **without a fault**, at 128 slots and 100,000 messages. |
+| A `var` array of more than five elements is a ring | only its tests so far |
+| `progress`, if all threads are services. Each goal is asked for by itself, and a cursor that the invariant holds back ranks a cycle. | only its tests so far |
+| An unordered stream is taken as an ordered one | one of the field's bugs, once mended |
+
+## Reach
+
+These ran on 2e38afc1 with 2·10⁸ units, at sizes that a script chose. Nothing was tuned on them.
+
+| files | proved | the rest |
+|---|---|---|
+| the six held-out protocols | **`replica-chain`**, at 64 slots, which is its most, a window of 32, a fault and every length: 21 s, and 52 s through `check` on a shared core | Two are refused, two meet an alarm in a run, and one runs out of effort. Before, none was proved. |
+| eight bugs from the field, mended, at their own small sizes | five; and none with its bug | Two are refused, and one delivers out of order. |
+| eight other protocols, of which only the names were known | `pmem-log`, at its own small sizes | Four are refused, two have alarms, and one runs out of effort. |
+
+With a second fault, `fetch-add-tail` is proved in 18 s, and `standby-replay` has a false alarm, which was not looked into. No set of rings by someone who has not seen the prover exists yet.
+
+| trial | build | variants | translated | outcome |
+|---|---|---|---|---|
+| mutants of litmus tests | b2278782, before its rebase | 18,000 | 4,512 | 1,113 proved; 2,874 violations rejected, and none proved |
+| random statements; mutants of rings | likewise | 760 | 660 | 118 proved; 217 violations rejected, and none proved |
+| runs of random statements, with long `var` arrays, masks and tagged ids | 2e38afc1 | 2,000 | 1,812 | 71,742 runs, 9% excused, 32 undecided, none lost |
+
+## What stands in the way
 
 | protocol | where it stops |
 |---|---|
-| `faa-revoke` with a fault | 370 to 550 control states. After 100 s, and again with more splits, a false `overflow` on the standby. Runs seldom go far on the standby, so chance equations stand in for true ones, and z3's counterexamples then take the true ones along. A third try, with 2,000 control states, was stopped. |
-| `duplex-credits` | Out of effort after 67 s. Its pool probably needs a fact that no template has: credits that are sent alone are at most one for each `LAZY` messages. |
-| `stripes-flush`, `derecho-sst` | A loop with no step whose rounds no small variable counts. It needs a place of its own, and a rank that counts on no fairness. |
-| `rsocket-credits` | Too many places, as each variable of up to five values is part of one. |
+| `stripes-flush` with a fault | A false `overflow` on the survivor, after 3 minutes. A running maximum starts at 0, so it says nothing of the first flushes after the failure. It needs a start of its own, and a split on whether the old era's flushes are all polled. With 2,271 moves, a visit takes up to a second. |
+| `duplex-credits` | By reading: its pool is exactly as large as needed. That rests on credits being at least `LAZY` apart, and on the order of receives in a store buffer against posts. No template has either. |
+| `derecho-sst` | A loop with no step whose rounds no small variable counts. It needs a place of its own, and a rank that counts on no fairness. |
+| `rsocket-credits`, `rtrs-multipath` | Too many places, as each variable of up to five values is part of one. |
 
-The commonest other refusals are unordered streams, `progress`, `reset` and loopbacks. Next, in the order of likely gain:
+Next, in the order of likely gain:
 
-1. Check only the facts that the hazards need, from z3's unsatisfiable cores. Nearly all that is weakened is never used.
-2. Start a standby's facts from the primary's, by renaming, since it runs the same code.
-3. Fetch a single-word source in a move of its own. A tail that is sent with `write_from` while it grows is now an alarm.
-4. Long `var` arrays as rings, requests for several slots, `fence`, and `progress`, which needs a rank for a cursor that another one bounds.
+1. Fetch a single-word source in a move of its own. A tail that is sent with `write_from` while it grows is now an alarm.
+2. Calls that another thread sees only behind stores, `quiet()`, and a permitted `abort`: the commonest refusals that are left.
+3. Deal out the control states. Visits are independent, and are half of `faa-revoke`'s time.
+4. Families from which variable is copied to which, and not from runs. They are the most fragile part of the guess.
+5. `reset`, and arrays that are indexed in two ways.
