@@ -180,7 +180,7 @@ These ran on 2e38afc1 with 2·10⁸ units, at sizes that a script chose. Nothing
 | files | proved | the rest |
 |---|---|---|
 | the six held-out protocols | **`replica-chain`**, at 64 slots, which is its most, a window of 32, a fault and every length: 21 s, and 52 s through `check` on a shared core | Two are refused, two meet an alarm in a run, and one runs out of effort. Before, none was proved. |
-| eight bugs from the field, mended, at their own small sizes | five; and none with its bug | Two are refused, and one delivers out of order. |
+| eight bugs from the field, mended, at their own small sizes | five; and none with its bug | Two are refused, and one meets an alarm in a run. |
 | eight other protocols, of which only the names were known | `pmem-log`, at its own small sizes | Four are refused, two have alarms, and one runs out of effort. |
 
 With a second fault, `fetch-add-tail` is proved in 18 s, and `standby-replay` has a false alarm, which was not looked into. No set of rings by someone who has not seen the prover exists yet.
@@ -189,6 +189,7 @@ With a second fault, `fetch-add-tail` is proved in 18 s, and `standby-replay` ha
 |---|---|---|---|---|
 | mutants of litmus tests | b2278782, before its rebase | 18,000 | 4,512 | 1,113 proved; 2,874 violations rejected, and none proved |
 | random statements; mutants of rings | likewise | 760 | 660 | 118 proved; 217 violations rejected, and none proved |
+| mutants of litmus tests | 2e38afc1 | 19,000 | 4,887 | 1,205 proved; 3,035 violations rejected, and none proved |
 | runs of random statements, with long `var` arrays, masks and tagged ids | 2e38afc1 | 2,000 | 1,812 | 71,742 runs, 9% excused, 32 undecided, none lost |
 
 ## What stands in the way
@@ -196,7 +197,7 @@ With a second fault, `fetch-add-tail` is proved in 18 s, and `standby-replay` ha
 | protocol | where it stops |
 |---|---|
 | `stripes-flush` with a fault | A false `overflow` on the survivor, after 3 minutes. A running maximum starts at 0, so it says nothing of the first flushes after the failure. It needs a start of its own, and a split on whether the old era's flushes are all polled. With 2,271 moves, a visit takes up to a second. |
-| `duplex-credits` | By reading: its pool is exactly as large as needed. That rests on credits being at least `LAZY` apart, and on the order of receives in a store buffer against posts. No template has either. |
+| `duplex-credits` | Even without a fault, a false deadlock after 39 s: its credit is the greater of what two sites carry, which is no feature. And by reading, its pool is exactly as large as needed. That rests on credits being at least `LAZY` apart, and on the order of receives in a store buffer against posts. No template has either. |
 | `derecho-sst` | A loop with no step whose rounds no small variable counts. It needs a place of its own, and a rank that counts on no fairness. |
 | `rsocket-credits`, `rtrs-multipath` | Too many places, as each variable of up to five values is part of one. |
 
