@@ -36,6 +36,8 @@ One run of `shared-inbox` (2 clients, 9 slots, 4.3e7 states) on three workers of
 
 The hold has not been timed on a large group. On 1,000 members, emptying the outlets should take about a second.
 
+A campaign of 100 faults on five workers, three at a time, broke no promise. It had 212 checkpoints of cells, 69 restores, 7 hand-overs and one damaged image. Its load was mostly proofs, and it left out the kinds of fault that aim at the store or at one coordinator.
+
 ## What went wrong
 
 - The gap was first counted from cut to cut. A hold that was longer than the gap then left the search no time at all.

@@ -80,7 +80,7 @@ def summary(evidence):
     yield tally("Methods", (job["method"] for job, _ in evidence.searched()))
     proofs = [job for job, _ in evidence.searched() if job["depth"] is None]
     recovered = sum(job["recoveries"] > 0 for job in proofs)
-    yield (f"Proofs by stretches: {len(proofs):,}, of which {sum(job['workers'] > 1 for job in proofs):,} "
+    yield (f"Proofs in no order: {len(proofs):,}, of which {sum(job['workers'] > 1 for job in proofs):,} "
            f"had a group and {recovered:,} recovered.")
     aimed = [fault for fault in faults if fault.get("moment") == "last stretch"]
     late = sum(evidence.results.get(fault["job"], {}).get("finished_at", math.inf) < fault["time"]
