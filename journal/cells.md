@@ -112,8 +112,7 @@ The leader holds nothing that the members do not know, so a new one asks each fo
 
 ## Next
 
-- Long proofs: more bands as the line moves, with seeds for each, and copies that are freed.
-- Tables that do not fit. A cold cell could drop its table and rebuild it from its states.
+- Memory and long proofs: see [laps](laps.md).
 
 ## A second question for a cluster
 

@@ -72,6 +72,7 @@ void Bases::file(const Base& base, const Send& send) {
 void Bases::choose_keepers(const Base& base, const std::vector<MemberId>& stayers) {
   std::map<std::string_view, uint32_t> numbers;
   std::vector<uint32_t> domains;
+  domains.reserve(stayers.size());
   for (const MemberId member : stayers)
     domains.push_back(numbers.try_emplace(inventories_.at(member).domain, numbers.size()).first->second);
   std::vector<uint32_t> firsts;
