@@ -153,7 +153,8 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
   const uint32_t faults_before = run.last_tries == 0 ? 0 : runner_.walker.faults_offered(walk.at);
   if (walk.explores) run.faults = {walk.dice.one_in(run.fault_odds) ? 0 : UINT64_MAX};
   if (run.steps < run.most_steps && (walk.explores || walk.idle <= kMostIdleSteps))
-    move = runner_.walker.step(walk, !run.faults.empty() && run.faults.back() <= run.steps);
+    move = runner_.walker.step(
+        walk, options_.takes_faults && !run.faults.empty() && run.faults.back() <= run.steps);
   if (move.step == 0) {
     // A fault whose moment has not come may still move it.
     run.is_over = run.faults.empty() || run.faults.back() <= run.steps;

@@ -27,7 +27,8 @@ struct RunOptions {
   uint64_t max_steps = 100'000;      // Of one run.
   uint64_t work = UINT64_MAX;        // Of all runs, as Expansion::work.
   uint64_t ample_work = UINT64_MAX;  // Past this, it begins no run once it has had a few.
-  uint32_t aim = kNone;              // As for a Walker. Only a Simulator heeds these two.
+  bool takes_faults = true;
+  uint32_t aim = kNone;  // As for a Walker. Only a Simulator heeds these two.
   uint64_t shrinking_work = 2'000'000'000;
 };
 

@@ -21,7 +21,8 @@ void Simulator::take(hunt::Bug bug) {
   if (steps < kLeastStepsToCut) return;
   shorter_runs_.emplace(runner_, hunt::RunOptions{.seed = walking::mix(options_.seed, steps),
                                                   .max_steps = steps / kCut,
-                                                  .work = runner_.work() + options_.shrinking_work / kCut});
+                                                  .work = runner_.work() + options_.shrinking_work / kCut,
+                                                  .takes_faults = options_.takes_faults});
 }
 
 // To confirm a hang, the replay lists all that can follow it, which takes minutes while deep queues still

@@ -64,8 +64,9 @@ def test_a_good_run_passes_no_violation(tmp_path):
 
 def test_it_works_at_real_sizes_and_repeats_itself(tmp_path):
     real = [REPLAY, "-DSLOTS=128", "-DWINDOW=128", "-DMESSAGES=400", "-DFAULTS=2"]
-    delivered = [event["value"] for event in events_of(*real) if event["event"] == "delivery"]
-    assert delivered == list(range(1, 401))
+    events = events_of(*real)
+    assert [event["value"] for event in events if event["event"] == "delivery"] == list(range(1, 401))
+    assert {event["status"] for event in events if event["event"] == "completion"} == {"OK"}
     for name in "ab":
         run("witness", *real, "--cover", "a replay", "--html", tmp_path / name, status=0)
     assert (tmp_path / "a").read_text() == (tmp_path / "b").read_text()

@@ -65,7 +65,8 @@ export class Diagram {
       const first = events.findIndex((event) => event.continuation) + 1;
       this.rows.push({style: "divider", remark: `↺ Back to event ${first}, and so on for ever.`});
     }
-    this.rows.push({style: "verdict", remark: `${kind}: ${message.replaceAll("`", "")}`}, {});
+    this.rows.push({style: kind === "witness" ? "verdict reached" : "verdict",
+                    remark: `${kind}: ${message.replaceAll("`", "")}`}, {});
     this.lanePx = Math.max(kLeastLanePx, Math.floor((this.scroller.clientWidth - kGutterPx) / lanes.length));
     this.widthPx = kGutterPx + this.lanePx * lanes.length;
     this.node.setAttribute("width", this.widthPx);

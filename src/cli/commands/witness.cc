@@ -14,6 +14,8 @@
 namespace ringcheck::cli {
 namespace {
 
+constexpr uint64_t kRunsWithoutFaults = 3;
+
 struct WitnessOptions {
   std::string file;
   std::vector<std::string> defines;
@@ -38,12 +40,16 @@ Trace find_witness(const std::shared_ptr<const Program>& program, const Aim& aim
   hunt::RunOptions runs = options.runs;
   runs.aim = aim.point;
   for (uint64_t started = 0;; ++runs.seed) {
+    // The shrinker can seldom take out a fault with its whole recovery, so the first few runs have none.
+    runs.takes_faults = started > 0;
+    runs.runs = runs.takes_faults ? UINT64_MAX : kRunsWithoutFaults;
     const Simulation found = simulate(*model, runs, [&](const hunt::RunCounts& counts, bool shrinking) {
       progress.show(shrinking ? "found a run; shortening it"
                               : counted(started + counts.started, "random run"));
       return interrupted || (!shrinking && watch.seconds() >= options.seconds);
     });
     started += found.runs.started;
+    if (!found.outcome.violation && !runs.takes_faults && started > 0) continue;
     if (!found.outcome.violation) {
       throw CommandError(
           ExitStatus::kIncomplete,
