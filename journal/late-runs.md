@@ -37,6 +37,9 @@ The ways that lost or kept everything at once are gone, but for old traces.
 
 These are the states of `check` on one thread, with all three rules.
 
+Random runs draw their faults' moments from the budgets, so few took the stop, which has none. At five large sizes of `BUG=NO_VALIDATION` they then needed 4.1 to 8.6 s, against 0.7 to 7.7 s before. Half of all deaths now give it a moment, and they need 0.7 to 6.4 s. Those are single runs on a busy machine.
+The same runs showed that the example's `back` was one place short beside a death even before these rules: its two threads can take each other's completions.
+
 A first version let a dead adapter stop at an end that had been reset, with nothing to lose. That made `failed` true again by itself, and broke `dead-adapter-cannot-be-reset`, which no source asks for.
 
 ## Results

@@ -25,3 +25,6 @@ Its tests are `Tracing.ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain` 
 A cancel during a leap that missed took 20 s, and the job ended with `no_room`.
 
 **Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good. `Tracing.KnownIssueALeapEndsAWalkOfOverAThousandLevels` is expected to fail.
+
+**No fix is complete.** Until its walk ends, the way to a violation exists only in the waypoints of the workers that searched. Copying them elsewhere takes as long as the walk, so it only moves the moment. A loss then is like a loss at the search's last level,
+and a worker with no room for the search has only guesses. A leap over more levels would need a note without the ledger's rows, and a guide whose tables do not grow with the hop; it would miss more often than the short one does.

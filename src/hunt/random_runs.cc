@@ -170,7 +170,12 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
   const bool was_fault = is_fault(kind_of(move.step));
   if (faults_before > 0 && runner_.walker.faults_offered(walk.at) < faults_before)
     note_chance(run, was_fault);
-  if (was_fault) run.faults.pop_back();
+  // A death loses nothing until its adapter stops, which has no budget to give it a moment.
+  if (kind_of(move.step) == ActionKind::kKillAdapter && walk.dice.one_in(2)) {
+    run.faults.back() = run.steps;
+  } else if (was_fault) {
+    run.faults.pop_back();
+  }
   if (was_fault && walk.dice.one_in(3)) walk.schedule.jolt(walk.dice);
   run.has_failed |= was_fault || is_time_out(kind_of(move.step));
   for (; !run.changes.empty() && run.changes.back() <= run.steps; run.changes.pop_back())
