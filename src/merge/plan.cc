@@ -239,7 +239,9 @@ Plan::Plan(const Program& checked, Reductions asked)
       may_hide_hangs(cuts == Cuts::kJudged && ringcheck::may_hide_hangs(checked, asked)),
       asks_each_duty(cuts == Cuts::kJudged || (cuts == Cuts::kDoubted && !asked.is_for_proof())),
       widths(asked.widths),
-      for_cycles(asked.for_cycles) {
+      for_cycles(asked.for_cycles),
+      logged_values(asked.logged_values) {
+  for (EndUsage& end : usage.ends) end.ids_read |= logged_values != 0;
   if (for_cycles && asked.is_off(Reduction::kEagerSteps)) show_contests(program, usage);
   if (cuts == Cuts::kJudged) usage.may_pause.assign(program.threads.size(), true);
   for (EndId end = 0; end < program.ends(); ++end) {

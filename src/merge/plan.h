@@ -79,6 +79,7 @@ struct Plan {
   bool asks_each_duty;  // In each state that can be cut; see language/passes/duties.cc.
   QueueWidths widths;
   bool for_cycles;
+  uint32_t logged_values;
   ChosenReductions reductions;
   Readers readers;
   std::vector<std::vector<bool>> eager;      // By thread and pc.

@@ -69,9 +69,10 @@ struct Reductions {
   // What it does without, of Preserved. One that waives fair runs is *hasty*: beside an avoidable `abort` it
   // is undecided where a reduction could hide a hang. Only the fast engine can be. See hang_graph.cc.
   uint8_t waived = 0;
-  uint64_t unmarked = 0;    // The bit_of_array() each on which no load leaves a mark.
-  QueueWidths widths;       // Who sets any must heed Points::kTooNarrow.
-  bool for_cycles = false;  // Each step notes its Layout::deeds.
+  uint64_t unmarked = 0;       // The bit_of_array() each on which no load leaves a mark.
+  QueueWidths widths;          // Who sets any must heed Points::kTooNarrow.
+  bool for_cycles = false;     // Each step notes its Layout::deeds.
+  uint16_t logged_values = 0;  // If not 0, each step notes what a program would log of it, in Layout::log.
 
   // Arrays may share a bit, since any choice of them is sound.
   static constexpr uint64_t bit_of_array(uint32_t array) { return uint64_t{1} << array % 64; }
@@ -79,7 +80,7 @@ struct Reductions {
   // Whether it needs no least depth, and so can only show `safe`.
   bool is_for_proof() const { return (waived & Preserved::kLeastDepth) != 0; }
   Reductions without(Reduction reduction) const {
-    return {switched_off | bit_of(reduction), waived, unmarked, widths, for_cycles};
+    return {switched_off | bit_of(reduction), waived, unmarked, widths, for_cycles, logged_values};
   }
   bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
   bool operator==(const Reductions&) const = default;

@@ -5,7 +5,7 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
 LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "hunt", "stretch",
-          "cells", "cycles", "induction", "report", "job", "prover", "net", "scheduler", "worker",
+          "cells", "cycles", "induction", "report", "job", "conform", "prover", "net", "scheduler", "worker",
           "coordinator", "cli"]
 
 

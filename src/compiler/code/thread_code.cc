@@ -280,7 +280,7 @@ void ThreadWriter::write_instruction(Pc pc) {
       for (const DirectionCode& direction : directions_) { direction.await_words(at.number, thread_.revoke_bit); } break;
     case Code::kFinishRevoke:
       for (const DirectionCode& direction : directions_) { wait_if(direction.has_awaited_words(at.number, thread_.revoke_bit), pc); } break;
-    case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
+    case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { log(pc, stream); write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort(at);
     case Code::kCut: code_.leave_if(has_clock(codegen_.program) && !at.follows_pick ? must_wait_for_clock(codegen_) : 0, kNotEnabled); return code_.leave(at.is_avoidable ? kCutShort : kAborted);
     case Code::kFence: case Code::kAwaitStores: wait_if(state_.stores.size(code_), pc); break;

@@ -61,6 +61,21 @@ void ThreadWriter::note_view(Pc pc) const {
   }
 }
 
+// It comes before any result is set, since that can change an operand.
+void ThreadWriter::log(Pc pc, uint32_t picked, std::initializer_list<Value> results) const {
+  const int64_t most = codegen_.plan.logged_values;
+  if (most == 0) return;
+  std::vector<Value> values = {int64_t{id_}, int64_t{pc}, int64_t{picked}};
+  for_each_operand(thread_.code[pc], [&](ExprId operand) { values.push_back(value(operand)); });
+  values.insert(values.end(), results);
+  const Value first = codegen_.layout.logged.get(code_);
+  const Value fits = first + std::ssize(values) <= most;
+  code_.when(fits, [&] {
+    for (int64_t index = 0; const Value& each : values) codegen_.layout.log.set(code_, first + index++, each);
+  });
+  codegen_.layout.logged.set(code_, select(fits, first + std::ssize(values), most + 1));
+}
+
 void ThreadWriter::check_ownership(const Instruction& at) const {
   for (EndId end = 0; end < directions_.size(); ++end) {
     if (codegen_.program.lends(end)) {
@@ -187,6 +202,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     data = codegen_.fit_value_of(post.values[word], data, codegen_.program.arrays[post.remote.array].type);
   }
   if (codegen_.program.lends(end)) check_loan(post);
+  log(pc, end);
   direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].eager;
@@ -200,6 +216,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   buffer_call(codegen_, id_, Code::kPoll, end,
               codegen_.layout.directions[end].completions.get(code_, 0, Part::kPlaces));
   const auto [status, id] = direction.take_completion();
+  log(pc, end, {status, id});
   direction.end_loans();
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
@@ -213,7 +230,9 @@ void ThreadWriter::write_recv(Pc pc, EndId end) const {
   const DirectionCode& arriving = directions_[peer_of(end)];
   wait_if(!arriving.has_notice() || hidden_from(codegen_, id_, Code::kRecv, end), pc);
   keep_events(codegen_, Code::kRecv, end);
-  set(thread_.code[pc].variable, arriving.take_notice());
+  const Value notice = arriving.take_notice();
+  log(pc, end, {notice});
+  set(thread_.code[pc].variable, notice);
   arriving.give_back_receives(!buffer_call(codegen_, id_, Code::kRecv, end, 1));
   wake(arriving.wake_self());
 }

@@ -20,6 +20,7 @@ class ThreadWriter {
 
   void note_step(Pc pc) const;
   void note_view(Pc pc) const;
+  void log(Pc pc, uint32_t picked, std::initializer_list<Value> results = {}) const;
   void write_entries();
   void write_arrival(Pc pc);
   void write_rest(Pc pc);

@@ -255,6 +255,10 @@ struct Layout {
   // Only for cycles. Steps set these flags, and never clear them. Goal g has kServed + g.
   enum Deed : uint8_t { kMoved, kTriedGuard, kServed };
   Column deeds;
+  // Only for logs. Each post, poll, `recv` and `deliver` adds its thread, pc, pick, operands and results. A
+  // count past the column's size says that some did not fit.
+  Column log;
+  Column logged;
 
   // Those of the arrays, the threads, the directions and the streams, then the rest. Some may be empty.
   std::vector<Component> components;

@@ -242,7 +242,9 @@ int64_t Puller::expand(const uint64_t* state) {
     heeded_ = 0;
   }
   is_delivery_due_ = !owes_rests && !goes_on_ && (is_delivery_due_ || awaits_due_delivery());
-  const bool seeks_rests = (tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_;
+  const bool needs_rests = tape_.has_timers() || table_.plan.logged_values == 0;  // A log asks for no hang.
+  const bool seeks_rests =
+      needs_rests && (tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_;
   // The way to a rest takes every event, unless one of them lets a thread go on.
   const auto waits = [&](const PullTable::OfThread* thread) { return thread->position_in(state).eager; };
   const bool has_waiter = std::ranges::any_of(table_.waiters, waits);

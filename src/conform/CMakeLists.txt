@@ -1,0 +1,1 @@
+ringcheck_layer(conform rc_job)

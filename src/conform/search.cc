@@ -1,0 +1,218 @@
+// A state of this search is one of the model and a position in each thread's log. A step whose events are not
+// the next of their threads' logs is dropped. The state that has explained most goes first, so a log that
+// conforms costs little more than its length.
+//
+// "No run" rests on the reductions that preserve Preserved::kMoves, less dead values, which would blank what
+// is logged. Each run has a path on which each thread makes the same moves with the same outcomes, and
+// perhaps some more. Those are eager or following steps, which the thread would take next in any run. So if
+// one is not the log's next event, no run has that event there. If one is a violation, the path ends early,
+// and the answer names it. Nothing is asked of the order of different threads' events, which reductions
+// change.
+#include "conform/search.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <numeric>
+
+#include "language/traverse.h"
+#include "shard/encoding/fingerprint.h"
+
+namespace ringcheck::conform {
+namespace {
+
+constexpr int64_t kEventsPerFault = 8;  // A run must explain so many more to go before one with a fault less.
+constexpr size_t kMostAlternatives = 64;
+constexpr uint64_t kStatesToOptimise = 500'000;  // That can take ten seconds.
+constexpr uint64_t kStatesToBlame = 5'000;
+
+uint64_t total_of(const Positions& positions) {
+  return std::reduce(positions.begin(), positions.end(), uint64_t{0});
+}
+
+struct Point {
+  std::vector<uint64_t> state;
+  Positions positions;
+};
+
+class LogSearch {
+ public:
+  // Each thread's log counts only up to its end.
+  LogSearch(const compiler::NativeModel& model, const Logs& logs, Positions ends)
+      : model_(model),
+        logs_(logs),
+        ends_(std::move(ends)),
+        words_(model.state_words()),
+        hasher_(words_ + ends_.size(), {}),
+        mask_(words_) {
+    model.layout.log.mark(mask_, 0, model.plan.logged_values - 1);
+    model.layout.logged.mark(mask_, 0, 0);
+  }
+
+  Searched run(const Point& start, const Watcher& goes_on) {
+    found_.furthest = start.positions;
+    best = start;
+    meet(start.state, start, kNone, 0);
+    while (!open_.empty() && found_.end == Searched::kNoRun) {
+      std::ranges::pop_heap(open_, {}, &Open::rank);
+      const Open next = std::move(open_.back());
+      open_.pop_back();
+      expand(next);
+      if (found_.end == Searched::kNoRun && !goes_on(links_.size(), total_of(found_.furthest)))
+        found_.end = Searched::kStopped;
+    }
+    found_.states = links_.size();
+    found_.reached.assign(expander_->coverage().begin(), expander_->coverage().end());
+    return std::move(found_);
+  }
+
+  Point best;  // From which a step gets furthest.
+
+ private:
+  struct Open {
+    std::pair<int64_t, uint32_t> rank;  // Its score, and its index in `links_`.
+    Point point;
+  };
+  struct Link {
+    uint32_t parent = kNone;
+    StepId step = 0;
+  };
+
+  void expand(const Open& from) {
+    finish_batch(*expander_, expander_->take_steps(from.point.state), [&](const Expansion& part) {
+      for (size_t index = 0; index < part.origins.size() && found_.end == Searched::kNoRun; ++index)
+        meet(part.records.subspan(index * words_, words_), from.point, from.rank.second,
+             part.origins[index].step);
+      if (!part.findings.empty() && from.point.positions == found_.furthest)
+        found_.violation = part.findings.front().kind;
+    });
+    if (found_.end == Searched::kNoRun && expander_->coverage()[Points::kTooNarrow] != 0)
+      found_.end = Searched::kTooNarrow;
+  }
+
+  void meet(std::span<const uint64_t> state, const Point& from, uint32_t parent, StepId step) {
+    if (model_.layout.logged.read(state.data()) > model_.plan.logged_values) {
+      found_.end = Searched::kLogIsFull;
+      return;
+    }
+    Positions positions = from.positions;
+    std::optional<Alternative> other = follow_events(state.data(), positions);
+    if (total_of(positions) > total_of(found_.furthest)) {
+      found_.furthest = positions;
+      found_.alternatives.clear();
+      found_.violation.reset();
+      best = from;
+    }
+    if (positions == ends_) return finish(parent, step);
+    if (other) return positions == found_.furthest ? keep(*std::move(other)) : void();
+    key_.resize(words_);
+    std::ranges::transform(state, mask_, key_.begin(),
+                           [](uint64_t word, uint64_t mask) { return word & ~mask; });
+    key_.insert(key_.end(), positions.begin(), positions.end());
+    const shard::Fingerprint fingerprint = hasher_.fingerprint(key_.data());
+    if (!seen_.emplace(fingerprint.high, fingerprint.low).second) return;
+    auto score = static_cast<int64_t>(total_of(positions));
+    for (const BitField budget : model_.fault_fields())
+      score += kEventsPerFault *
+               static_cast<int64_t>(state[budget.word] >> budget.shift & ((uint64_t{1} << budget.bits) - 1));
+    open_.push_back({{score, links_.size()}, {{key_.begin(), key_.begin() + words_}, std::move(positions)}});
+    std::ranges::push_heap(open_, {}, &Open::rank);
+    links_.push_back({parent, step});
+    if (links_.size() == kStatesToOptimise) model_.optimise();
+  }
+
+  // Moves the positions past the events of the step that gave the state, up to one that the logs lack.
+  std::optional<Alternative> follow_events(const uint64_t* state, Positions& positions) {
+    const auto count = static_cast<uint32_t>(model_.layout.logged.read(state));
+    for (uint32_t index = 0; index < count;) {
+      const auto next = [&] { return model_.layout.log.read(state, index++); };
+      const auto thread = static_cast<uint32_t>(next());
+      const Instruction& at = model_.program.threads[thread].code[next()];
+      const auto picked = static_cast<uint32_t>(next());
+      operands_.clear();
+      for_each_operand(at, [&](ExprId operand) { operands_.emplace_back(operand, next()); });
+      std::array<int64_t, 2> results{};
+      std::generate_n(results.begin(), at.code == Code::kPoll ? 2 : at.code == Code::kRecv ? 1 : 0, next);
+      if (positions[thread] == ends_[thread]) continue;
+      const auto operand = [&](ExprId id) {
+        return std::ranges::find(operands_, id, &std::pair<ExprId, int64_t>::first)->second;
+      };
+      LoggedEvent event = event_of(model_.program, thread, at, picked, operand, results);
+      if (!logs_.cover(thread, event)) continue;
+      if (!matches(logs_.of(thread)[positions[thread]].event, event))
+        return Alternative{thread, std::move(event), at.where};
+      ++positions[thread];
+    }
+    return {};
+  }
+
+  void keep(Alternative other) {
+    const std::string line = json_line(other.event);
+    const auto is_same = [&](const Alternative& kept) { return json_line(kept.event) == line; };
+    if (found_.alternatives.size() < kMostAlternatives && std::ranges::none_of(found_.alternatives, is_same))
+      found_.alternatives.push_back(std::move(other));
+  }
+
+  void finish(uint32_t parent, StepId step) {
+    found_.end = Searched::kExplained;
+    for (Link link{parent, step}; link.parent != kNone; link = links_[link.parent])
+      found_.path.push_back(link.step);
+    std::ranges::reverse(found_.path);
+  }
+
+  const compiler::NativeModel& model_;
+  const Logs& logs_;
+  const Positions ends_;
+  const size_t words_;
+  const shard::Fingerprinter hasher_;
+  const std::unique_ptr<Expander> expander_ = model_.expander();
+  std::vector<uint64_t> mask_;  // Of the model's log.
+
+  Searched found_;
+  boost::unordered_flat_set<std::pair<uint64_t, uint32_t>> seen_;
+  std::deque<Link> links_;
+  std::vector<Open> open_;  // A heap.
+  std::vector<uint64_t> key_;
+  std::vector<std::pair<ExprId, int64_t>> operands_;
+};
+
+// One thread's departure soon stops its peers too. If its log ended there, they could go on.
+std::vector<uint32_t> suspects_at(const Point& best, const Positions& furthest, const Positions& ends,
+                                  const compiler::NativeModel& model, const Logs& logs) {
+  std::vector<std::tuple<bool, bool, uint32_t>> ranked;
+  for (uint32_t thread = 0; thread < ends.size(); ++thread) {
+    if (furthest[thread] == ends[thread]) continue;
+    Positions shorter = ends;
+    shorter[thread] = furthest[thread];
+    const Searched freed = LogSearch(model, logs, shorter).run(best, [](uint64_t states, uint64_t) {
+      return states < kStatesToBlame;
+    });
+    const LoggedEvent::Kind kind = logs.of(thread)[furthest[thread]].event.kind;
+    const bool is_own_choice = kind == LoggedEvent::kPost || kind == LoggedEvent::kDelivery;
+    ranked.emplace_back(total_of(freed.furthest) <= total_of(furthest), !is_own_choice, thread);
+  }
+  std::ranges::sort(ranked);
+  std::vector<uint32_t> threads;
+  for (const auto& each : ranked) threads.push_back(std::get<uint32_t>(each));
+  return threads;
+}
+
+}  // namespace
+
+Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on) {
+  Positions ends;
+  for (uint32_t thread = 0; thread < model.program.threads.size(); ++thread)
+    ends.push_back(logs.of(thread).size());
+  Searched found;
+  Point best;
+  {
+    LogSearch whole(model, logs, ends);
+    found = whole.run({{model.initial_state().begin(), model.initial_state().end()}, Positions(ends.size())},
+                      goes_on);
+    best = std::move(whole.best);
+  }
+  if (found.end == Searched::kNoRun || found.end == Searched::kStopped)
+    found.suspects = suspects_at(best, found.furthest, ends, model, logs);
+  return found;
+}
+
+}  // namespace ringcheck::conform

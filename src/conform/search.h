@@ -1,0 +1,37 @@
+// Looks for a run of one model that has the events of some logs. For one thread at a time.
+#pragma once
+
+#include "compiler/native_model.h"
+#include "conform/logs.h"
+
+namespace ringcheck::conform {
+
+using Positions = std::vector<uint32_t>;  // By thread, how many of its events a run has explained.
+
+// What the model can do in place of a thread's next event.
+struct Alternative {
+  uint32_t thread = 0;
+  LoggedEvent event;
+  Location where;
+};
+
+struct Searched {
+  enum End : uint8_t { kExplained, kNoRun, kStopped, kTooNarrow, kLogIsFull } end = kNoRun;
+  uint64_t states = 0;
+  std::vector<StepId> path;  // If it is explained.
+  std::vector<bool> reached;
+
+  // Of a run that explains most.
+  Positions furthest;
+  std::vector<Alternative> alternatives;
+  std::optional<ViolationKind> violation;  // That a step from there meets.
+  std::vector<uint32_t> suspects;          // The threads with events left. The likeliest cause is first.
+};
+
+// It is told the states and the most events explained so far, and gives false to end the search.
+using Watcher = std::function<bool(uint64_t states, uint64_t events)>;
+
+// The model must have Reductions::logged_values, and keep dead values. Throws std::bad_alloc.
+Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on);
+
+}  // namespace ringcheck::conform

@@ -1,0 +1,124 @@
+"""`conform`: a program's logs against a variant."""
+import json
+import subprocess
+
+import pytest
+from cli_support import ROOT, one_line, run, run_json
+
+FOLDER = ROOT / "examples/conform"
+RING = FOLDER / "ring.ring"
+PAIR = """param N = 3; fabric { link_failures = 1; } host tx { } host rx { }
+    qp q: tx <-> rx; qp side: tx <-> rx;
+    process sender on tx {
+      send(side, 0); for (i in 1..N) { send(q, i, id = i); } for (i in 1..N) { poll(q); }
+    }
+    service receiver on rx { loop { recv(q); } }"""
+
+
+def conform(*arguments, status):
+    [answer] = run_json("conform", *arguments, status=status)
+    return answer
+
+
+def logs_of_ring(folder, *flags):
+    strict = ["-std=c99", "-Wall", "-Wextra", "-pedantic", "-Werror"]
+    subprocess.run(["cc", *strict, *flags, FOLDER / "ring.c", "-o", folder / "ring"], check=True)
+    subprocess.run([folder / "ring"], cwd=folder, check=not flags)
+    return folder / "tx.jsonl", folder / "rx.jsonl"
+
+
+def files(folder, *events, text=PAIR):
+    (folder / "a.ring").write_text(text)
+    (folder / "a.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
+    return folder / "a.ring", folder / "a.jsonl"
+
+
+def post(**keys):
+    return {"host": "tx", "event": "post", "qp": "q", **keys}
+
+
+def completion(**keys):
+    return {"host": "tx", "event": "completion", "qp": "q", **keys}
+
+
+def notice(**keys):
+    return {"host": "rx", "event": "notice", "qp": "q", **keys}
+
+
+def test_the_ring_in_c_conforms_to_a_safe_model(tmp_path):
+    run("test", RING, status=0)
+    answer = conform(RING, *logs_of_ring(tmp_path), status=0)
+    assert (answer["answer"], answer["explained"], answer["not_checked"]) == ("conforms", 900, [])
+
+
+def test_its_planted_bug_is_named_with_what_the_model_would_do(tmp_path):
+    text = run("conform", RING, *logs_of_ring(tmp_path, "-DBUG"), status=1).stdout
+    assert text.startswith(f"differs at {tmp_path}/rx.jsonl:8:")
+    assert "deliver(messages, slot[index])" in text and "safe" not in text
+
+
+@pytest.mark.parametrize("example", ["standby-replay", "rendezvous", "shared-inbox"])
+def test_the_events_of_a_witness_conform(tmp_path, example):
+    ring = ROOT / f"examples/{example}.ring"
+    run("witness", ring, "--events", tmp_path / "run.jsonl", status=0)
+    assert conform(ring, tmp_path / "run.jsonl", status=0)["events"] > 0
+
+
+def test_logs_share_no_clock_and_may_end_early_or_leave_keys_out(tmp_path):
+    text = run("conform", *files(tmp_path, notice(value=1), notice(), post(time=5)), status=0).stdout
+    assert "with no fault has all 3 events" in text
+    assert "not checked: all of sender on side; the completions of sender on q." in text
+
+
+def test_a_fault_needs_its_budget(tmp_path):
+    both = files(tmp_path, notice(value=1), completion(status="RETRY_EXC", id=1))
+    assert "with 1 link failure" in run("conform", *both, status=0).stdout
+    [stop] = conform(*both, "-Dfabric.link_failures=0", status=1)["stops"]
+    assert stop["at"].endswith("a.jsonl:2") and [each["event"]["status"] for each in stop["model"]] == ["OK"]
+
+
+def test_each_log_can_fit_by_itself_and_not_beside_the_other(tmp_path):
+    text = PAIR.replace("send(q, i, id = i)", "var v: 0..1 = any(0, 1); send(q, v)")
+    conform(*files(tmp_path, post(notice=1), notice(value=1), text=text), status=0)
+    assert conform(*files(tmp_path, post(notice=0), notice(value=1), text=text), status=1)["explained"] == 1
+
+
+def test_default_bounds_are_raised_and_stated_ones_kept(tmp_path):
+    both = files(tmp_path, *[post(id=i) for i in range(1, 41)], completion(id=1),
+                 text=PAIR.replace("qp q: tx <-> rx;", "qp q: tx <-> rx { when_full = wait; }"))
+    conform(*both, "-DN=40", status=0)
+    assert conform(*both, "-DN=40", "-Dfabric.depth=8", status=1)["stops"][0]["at"].endswith(":9")
+
+
+def test_a_limit_gives_no_answer_but_the_best_run(tmp_path):
+    text = one_line(run("conform", RING, *logs_of_ring(tmp_path), "--max-states=100", status=3).stdout)
+    assert text.startswith("incomplete: the search passed 100 states") and "The best run so far" in text
+
+
+@pytest.mark.parametrize("line, words", [
+    ('{"host":"tx","event":"po', "may have been cut off"),
+    ("[1]\n", "not one JSON object"),
+    ('{"event":"post"}', 'no "host"'),
+    ('{"host":"tx","event":"poll"}', "must be one of post, completion"),
+    ('{"host":"tx","event":"post","id":"1"}', '"id" must be an integer'),
+    ('{"host":"tx","event":"post","id":18446744073709551615}', '"id" must be an integer'),
+    ('{"host":"tx","event":"post","qp":"r"}', "no queue pair 'r', only q, side"),
+    ('{"host":"tx","event":"completion","status":"ok"}', "no status 'ok', only OK"),
+    ('{"host":"tx","event":"post","thread":"receiver"}', "tx has no thread receiver"),
+    ('{"host":"tx","event":"post","x":' + "[" * 100000, "nested")])
+def test_a_bad_line_is_named(tmp_path, line, words):
+    ring, log = files(tmp_path)
+    log.write_text("\ufeff" + json.dumps(post()) + "\r\n\r\n" + line)
+    error = run("conform", ring, log, status=2).stderr
+    assert "a.jsonl:3: error:" in error and words in one_line(error)
+
+
+def test_an_event_that_two_threads_could_have_must_name_one(tmp_path):
+    text = PAIR + " process other on tx { send(q, 0); }"
+    error = run("conform", *files(tmp_path, post(), text=text), status=2).stderr
+    assert 'needs a "thread"' in one_line(error)
+    conform(*files(tmp_path, post(thread="other", notice=0), text=text), status=0)
+
+
+def test_logs_with_no_event_are_refused(tmp_path):
+    assert "no event" in run("conform", *files(tmp_path), status=2).stderr

@@ -1,0 +1,1 @@
+ringcheck_test(conform rc_conform rc_generator)
