@@ -38,7 +38,12 @@ class RandomFunctions {
   Value made_value() { return values_[values_.size() - 1 - pick(1 + pick(values_.size()))]; }
   Value any_value() { return pick(5) == 0 ? Value(any_number()) : made_value(); }
   Value any_index() { return any_value() & (kRandomWords - 1); }
-  Value any_bit() { return made_value() & (int64_t{1} << pick(4)); }
+  // Often a comparison that has other uses.
+  Value any_bit() {
+    if (pick(2) == 0) return made_value() & (int64_t{1} << pick(4));
+    if (!values_.back().is_bit()) values_.push_back(made_value() < any_value());
+    return values_.back();
+  }
 
   Value from_table() {
     std::vector<uint64_t> entries(kRandomWords);
@@ -65,7 +70,7 @@ class RandomFunctions {
       case 5: return shift_signed(a, b & 63);
       case 6: return !a;
       case 7: return select(made_value() < a, b, a);
-      case 8: return select(any_bit(), a, b);
+      case 8: case 14: { const Value bit = any_bit(); return select(bit, a, b) + select(pick(2) == 0 ? bit : 0, b, 1); }
       case 9: return code_.trailing_zeros(a | 256);
       case 10: return code_.state_word(any_index());
       case 11: return cells_[pick(cells_.size())].get();

@@ -122,7 +122,7 @@ class MappedCode final : public NativeModule {
         bytes_(static_cast<char*>(
             mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))) {
     if (bytes_ == MAP_FAILED) throw std::bad_alloc();
-    void* (*const copier)(void*, const void*, size_t) = std::memcpy;
+    const auto copier = std::bit_cast<uintptr_t>(&std::memcpy);
     std::ranges::copy(code.bytes, bytes_);
     std::memcpy(bytes_, &copier, sizeof copier);
     ensure(mprotect(bytes_, size_, PROT_READ | PROT_EXEC) == 0,

@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "base/error.h"
 #include "compiler/jit/value_uses.h"
 
 #define XBYAK_NO_OP_NAMES
@@ -106,10 +107,7 @@ class FunctionCompiler {
 
   // Such a comparison is made by its one user, which takes the flags.
   bool is_put_off(Operand value) const {
-    if (ir::is_constant(value)) return false;
-    const ValueUses::OfValue& uses = uses_.values[value];
-    return is_comparison(function_.instructions[value].op) && uses.count == 1 && uses.is_tested &&
-           !uses.leaves_block();
+    return !ir::is_constant(value) && uses_.values[value].is_only_tested;
   }
 
   void compile_block(const ir::Block& block) {
@@ -145,6 +143,7 @@ class FunctionCompiler {
     } else if (const size_t holder = holder_of(value); holder < held_.size()) {
       return kValueRegisters[holder];
     } else {
+      ensure(slot_of_[value] != kNoSlot, "a value is kept until its last use");
       code_.mov(spare, slot(slot_of_[value]));
     }
     return spare;
@@ -177,7 +176,7 @@ class FunctionCompiler {
     if (ir::is_constant(value) || uses_.values[value].leaves_block() || --uses_.values[value].count != 0)
       return;
     if (const size_t holder = holder_of(value); holder < held_.size()) held_[holder] = ir::kZero;
-    if (slot_of_[value] != kNoSlot) free_slots_.push_back(slot_of_[value]);
+    if (slot_of_[value] != kNoSlot) free_slots_.push_back(std::exchange(slot_of_[value], kNoSlot));
   }
 
   // For a result, which may be written before the operands are read.
@@ -386,6 +385,7 @@ class FunctionCompiler {
     release(at.operands[0]);
     if (at.op == Opcode::kReturn) return go_to(exit_);
     std::vector<std::pair<int64_t, const ir::Block*>> cases;
+    cases.reserve(block.cases.size());
     for (const int64_t value : block.cases) cases.emplace_back(value, block.targets[cases.size()]);
     std::ranges::sort(cases);
     dispatch(cases, label_of(block.targets.back()));

@@ -33,8 +33,9 @@ ValueUses::ValueUses(const ir::Function& function)
         ensure(value.block <= index, "a value is made before it is used");
         ++value.count;
         value.last_block = std::max(value.last_block, index);
-        value.is_tested =
-            (user.op == ir::Opcode::kBranch || user.op == ir::Opcode::kSelect) && operand == user.operands[0];
+        const bool tests = user.op == ir::Opcode::kBranch || user.op == ir::Opcode::kSelect;
+        value.is_only_tested = tests && operand == user.operands[0] && value.count == 1 &&
+                               !value.leaves_block() && is_comparison(function.instructions[operand].op);
       }
     }
   }

@@ -16,7 +16,8 @@ struct ValueUses {
     uint32_t count = 0;  // By instructions that have an effect, or are used themselves.
     uint32_t block = 0;  // This and the next are indices into `blocks`.
     uint32_t last_block = 0;
-    bool is_tested = false;  // A branch or a select goes by it.
+    // A comparison whose only use is that a branch or a select of its block goes by it.
+    bool is_only_tested = false;
   };
 
   explicit ValueUses(const ir::Function& function);
