@@ -159,6 +159,8 @@ The earlier guess was that chance equations hid true ones on the standby. Nothin
 | Nothing is placed behind a hidden error. | **Proved.** Before, a read could succeed for ever behind a write that had failed unseen. |
 | A deadlock is sought at the first visits. | A template that lacks the split by the length fails early, and not at its end. |
 
+None of its three planted bugs is proved at that size. Trying first the ranks that need no solver saved under 1%, and was dropped.
+
 Only a quarter of the queries gave a counterexample. So checking only the facts in unsatisfiable cores would gain less than it seemed, and was not built. Nor was learning at small sizes: at 8 and 16 slots
 the same attempt was no quicker, probably since thresholds that lie side by side give way one by one.
 
