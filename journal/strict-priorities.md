@@ -7,7 +7,7 @@ Its speeds were odds, so it seldom kept a queue full for a lap. A prototype had 
 
 ## What was built (1463d91d)
 
-A walker that takes one step and makes no other successor. It lies in the compiler's layer, so that the pilot and the scouts can use it. They do not yet.
+A walker that takes one step and makes no other successor. It lies in the compiler's layer. The runs that look for covers now use it. The pilot and the scouts do not: they take pulled steps, which it lacks.
 All figures are from `hunt_bench` on one core of a busy machine, with 3 or 4 seeds, or 20 for the litmus files. Expect a factor of 2 in any of them.
 
 | change | measured |
@@ -35,3 +35,35 @@ The guess was wrong. The fault must also fall on the last two messages, since on
 ## An independent check
 
 A model that had not read the sampler planted ten more bugs that need a size, a wrap and a fault, at 128 slots and 400 messages. On one core, f4a8bedd found nine at full size, in 0.6 to 3.1 s, and all ten at smaller sizes. Nothing was tuned on them.
+
+## Second round
+
+Figures are counted seconds for each find, over up to ten finds, in seeds of a quarter of a second. Expect a factor of 2, and more where there are few finds.
+
+| change | measured |
+|---|---|
+| A run with a fault to spare goes back to its last chance of one, 16 times. And *jolts*: a few even picks, after a fault or at a change. They were not measured apart. | The failover that replies `tail % SLOTS`: no find in 10 s, to 0.5 s. `replay-batch-poll`: none in 10 s, to 2 in 25 s. `closed-end-loses-acknowledged-word`: 31,000 runs to 2,000. |
+| Where runs have at most 128 steps, every other one prefers states that no such run has had, and else picks evenly. | The worst litmus file: 32,000 runs to 17,000, but two others got worse. |
+| Such a run goes where they have been *least*. | The worst of those 31 files: 860 runs. The litmus test is back at 20,000. |
+| An arm that constants switch off is no candidate. | NCCL's failover with 256 slots: 269 to 14 µs a step. |
+| After a find, runs of a quarter of its length get a quarter of the shrinker's work. | A witness of a replay has under 30 steps. Bugs that need a lap pay that quarter for nothing. |
+
+I had blamed wide `when` ranges on guards that are read after the copy. That was wrong: `scan` already sifts those. The 256 arms that cost were those whose guard a parameter had made false, and which so had no test left to sift by.
+
+Four ideas gained nothing on the four slowest bugs (`replay-reuse`, `replay-wrap-full`, `lost-wakeup`, `shared-pool`), whose geometric mean was about 9 s:
+
+| idea | that mean |
+|---|---|
+| Probe where the set of enabled steps is rare, and hold the last thread for a drawn time | 13 s |
+| Probes that reverse all priorities | 8.8 s |
+| With those, a drawn density of probes | 14 s |
+| And one recent lane as a straggler | 11 s |
+
+Giving short runs a quarter of all steps (36d74937, reverted) was meant for NCCL's bug, which needs no lap. It did not find that in 65 s, and made most others up to 4 times slower, since a seed has only four whole runs.
+What found it was the cheapest form of lifting: the steps of the smaller copy's trace, replayed as they are at full size.
+
+Those four were tried in a scratch copy and are not in the history.
+
+Two faults showed only in whole jobs. A find that no sequence numbers allowed ended the hunt of `failback-credit`, so a hunt now has five tries. And a shorter run met the hang of `deepep-narrow-credit` while its queues were still full, which the replay took over 20 s to confirm. A long hang now runs on until nothing moves, and that job takes 6 s.
+
+`lost-wakeup` takes about 25 s, or ten times the prototype's steps. I do not know why.

@@ -5,7 +5,7 @@ from local_cluster import ROOT, eventually
 
 PORT = 21600
 # Only its smaller sizes have a bug, and no search gets to the end of its own.
-HOPELESS = """param MESSAGES = 120; param SLOTS = 100; fabric { }
+HOPELESS = """param MESSAGES = 3000; param SLOTS = 100; fabric { }
     host h { mem slot[SLOTS]: bool; } stream messages: MESSAGES;
     process p on h {
       var count: mod 1000; var a: 0..SLOTS; var b: 0..SLOTS; var c: 0..SLOTS;

@@ -75,5 +75,17 @@ TEST(RunsMember, TheOutcomeDependsOnNeitherTheGroupNorItsFaults) {
   }
 }
 
+TEST(RunsMember, CheapRunsEndAHuntByTheirNumber) {
+  MemberConfig config = small_config();
+  config.limits.work_of_runs = 400'000'000;
+  TestGroup group(
+      compile(two_hosts("", "", "process p on tx { var n: 0..99999999 = any(0, 9999999); x = n % 2; }")),
+      config);
+  group.add_members(1);
+  group.assign();
+  EXPECT_GT(group.finish().runs, 8 * 64);
+  EXPECT_EQ(group.leader().status().closed_levels, 2);
+}
+
 }  // namespace
 }  // namespace ringcheck

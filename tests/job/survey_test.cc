@@ -82,7 +82,9 @@ TEST(Survey, TheAllowanceGrowsWithTheEstimateAndKeepsToTheLimit) {
   const auto [large, after_large] = hunts_after({.states = 2'000'000'000});
   EXPECT_GT(large, 0);
   EXPECT_EQ(after_large, 0);
-  const auto [hopeless, after_hopeless] = hunts_after({.states = UINT64_MAX, .is_out_of_reach = true});
+  const auto [hopeless, after_hopeless] =
+      hunts_after({.states = UINT64_MAX, .clean = {Sizes()}, .is_out_of_reach = true});
+  EXPECT_EQ(hunts_after({.states = UINT64_MAX, .is_out_of_reach = true}).second, 0);
   EXPECT_GT(hopeless, large);
   EXPECT_GT(after_hopeless, 10 * hopeless);
   const auto [broken, after_broken] = hunts_after({.states = 2'000'000'000, .violation = SmallerViolation()});

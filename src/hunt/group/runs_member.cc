@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kUsualWorkOfASeed = 250'000'000;
 constexpr uint64_t kMostWorkOfASeed = 8'000'000'000;
 constexpr uint64_t kLeastSeeds = 8;
+// More runs than this count as further seeds. Few bugs are left after many thousands, however cheap those
+// were.
+constexpr uint64_t kRunsOfASeed = 64;
 constexpr uint64_t kShrinkingSeeds = 4;  // A find is shrunk for the work of so many.
 
 constexpr double kWorkOfASecond = 1e9;
@@ -103,7 +106,8 @@ std::optional<Tally> RunsMember::advance() {
     found_ = {tally.first, *made.violation};
   return Tally{.first = tally.first,
                .end = tally.end,
-               .work = simulator_->work_done(),
+               .work = std::max(simulator_->work_done(),
+                                simulator_->counts().started * work_of_a_seed_ / kRunsOfASeed),
                .runs = simulator_->counts().started,
                .coverage = std::move(made.coverage),
                .fails = made.violation.has_value()};

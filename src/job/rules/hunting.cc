@@ -61,10 +61,12 @@ uint64_t first_allowance(const Stage& stage) {
   return work < kLeastHunt ? 0 : work;
 }
 
-// A first hunt with no runs has found that a search will tell more.
+// A first hunt with no runs has found that a search will tell more. An estimate from no whole copy is a mere
+// guess.
 uint64_t long_allowance(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
-  if (!survey || survey->runs == 0 || !(survey->violation || survey->is_out_of_reach) ||
+  if (!survey || survey->runs == 0 ||
+      !(survey->violation || (survey->is_out_of_reach && !survey->clean.empty())) ||
       !has_whole_runs(*stage.job))
     return 0;
   const uint64_t work =
