@@ -127,4 +127,4 @@ The tests shared their file system with three builds. On an idle machine, one wr
 | `TMPDIR` on tmpfs | Tried first. Workers and `check` rightly refuse to overflow there, so the tests would run another path. |
 | **ext4 on an image in memory** | The tests see a real file system that nothing else uses. It needs root for one `mount`. |
 
-No test's limits, timing, workload or seed changed. The nodes' logs are now kept in `build/logs/nodes.tgz`.
+No test's limits, timing, workload or seed changed. A checker (a model) found that the promises of time had also moved to the quicker disk, so those are back on the real one. The nodes' logs are now kept in `build/logs/nodes.tgz`.
