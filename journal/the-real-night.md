@@ -138,6 +138,10 @@ This is one run of 4fff9e74 with cells switched on, on machines as before.
 So cells halve each ordinary proof, and coordination is no longer the largest part. I had expected an alarm in `replica-chain`, as at another size, and there was none.
 Leavers lost about 2% of the night, most of it in the first 40 s, when shares swung with each new estimate. Once a small job took one of a group's three members, and with it a third of 460 s of its work.
 
+## With waits answered by cells, and cheaper rests
+
+The question for 128 machines: does the eighth end within 600 s, now that a wait costs no levels, the shorter trace has a priced limit, and rests after time-outs are cheaper? That last cause was found on another protocol, and only this run can tell whether it is that of the held-out job.
+
 ## What stands in the way
 
 The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.
