@@ -51,6 +51,8 @@ int64_t stake_ms(const JobEntry& job) {
   return static_cast<int64_t>(1000 * work_done_s(job)) / std::max(job.size(), 1U);
 }
 
+int64_t patience_ms(const JobEntry& giver) { return std::min(stake_ms(giver), kLongestPatienceMs); }
+
 // Whether a job that is gathering its holders counts on this one.
 bool is_counted_on(const State& state, const WorkerEntry& worker) {
   return std::ranges::any_of(worker.holds, [&](JobId id) {
@@ -271,8 +273,8 @@ class Resizer {
 
   // A guest gets most of its host's core. So it waits for a worker of its own as long as that would cost.
   uint32_t lacking_for(const JobEntry& giver) const {
-    const int64_t patience_ms = std::min(stake_ms(giver), kLongestPatienceMs);
-    return lacking_ - std::ranges::count_if(guests_waits_ms_, [&](int64_t ms) { return ms < patience_ms; });
+    const auto may_wait = [&](int64_t waited_ms) { return waited_ms < patience_ms(giver); };
+    return lacking_ - std::ranges::count_if(guests_waits_ms_, may_wait);
   }
 
   // Shares are counts. A job that needs particular workers gets them from the jobs behind it, the last first.
@@ -311,7 +313,9 @@ class Resizer {
     const uint32_t step = spare_and_swift(short_of(job, share.target));
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
     if (is_forming(job) || recruiting || growth_pays(state_, share, step)) take_swift(job, step);
-    if (2 * short_of(job, share.target) > job.size() + 1) wished_ += short_of(job, share.target);
+    if (2 * short_of(job, share.target) <= job.size() + 1) return;
+    wished_ += short_of(job, share.target);
+    oldest_wish_ms_ = std::max(oldest_wish_ms_, state_.now_ms - job.arrived_ms);
   }
 
   // A group above its target shrinks at once if another lacks what it needs, and when that is cheap if
@@ -323,7 +327,8 @@ class Resizer {
     const bool needed = lacking > supply && !job.is_in(MemberPhase::kNeedsRoom);
     const uint32_t size = job.size();
     const bool wished = lacking_ + wished_ > supply && size > share.target + share.target / 4;
-    const bool is_cheap = wished && job.is_steady() && state_.may_shrink(job);
+    const bool is_cheap =
+        wished && job.is_steady() && state_.may_shrink(job) && oldest_wish_ms_ >= patience_ms(job);
     if (!needed && !is_cheap) return;
     if (size + job.recruits.size() > share.target) {
       coming_ += job.recruits.size();
@@ -431,6 +436,7 @@ class Resizer {
   uint32_t lacking_ = 0;                  // Workers that jobs need and have not got.
   std::vector<int64_t> guests_waits_ms_;  // Of those jobs that go on as guests meanwhile.
   uint32_t wished_ = 0;                   // Workers that groups far below their target could use.
+  int64_t oldest_wish_ms_ = 0;            // The age of the oldest of those jobs.
 };
 
 }  // namespace

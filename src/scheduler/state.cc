@@ -17,7 +17,8 @@ namespace {
 constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
 constexpr int64_t kSearchPerShrink = 10;
-constexpr double kCheapWorkS = 1000;
+constexpr double kCheapWorkS = 100;
+constexpr int64_t kCalmOfCellsMs = 200'000;  // A hand-over can stop the whole group for 20 s.
 constexpr int64_t kChangeGapMsPerMember = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr int64_t kReserveLastsMs = 60'000;
@@ -163,9 +164,8 @@ int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
 }
 
 bool State::may_shrink(const JobEntry& job) const {
-  if (job.progress.by == SearchBy::kCells &&
-      kSearchPerShrink * work_done_s(job) > std::max(work_ahead_s(job), kCheapWorkS))
-    return false;
+  if (job.progress.by == SearchBy::kCells && work_done_s(job) > kCheapWorkS)
+    return now_ms - job.assigned_ms >= kCalmOfCellsMs;
   const int64_t moves = job.progress.is_unordered() ? 1 : kSearchPerShrink;
   return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }

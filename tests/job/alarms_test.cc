@@ -141,6 +141,18 @@ TEST(Alarms, ALateWaitCostsNoSearchInOrder) {
   EXPECT_EQ(results.size(), 1);
 }
 
+TEST(Alarms, TheFirstWaitForAReceiveHasThePilotSizeThem) {
+  const auto program = std::make_shared<const Program>(build_program({{{"t.ring", R"(fabric { }
+    host a { } host b { } qp q: a <-> b; stream all: 64;
+    process sender on a { for (n in 1..64) { send(q, 0); poll(q); } }
+    process receiver on b { for (n in 1..64) { recv(q); deliver(all, n); } })"}}}));
+  PlanOptions options = small_opening();
+  options.proofs.states_before = 1;
+  const JobPlan proof = up_to_proof({program, options});
+  ASSERT_FALSE(proof.due().raised.contains("notices.q"));
+  EXPECT_GE(plan_after(proof, alarm_at(proof, {"notices.q"})).due().raised.at("notices.q"), 64);
+}
+
 TEST(Alarms, ATrueOneHasATraceBeforeLevelsBegin) {
   for (const auto& [file, bug] : {std::pair("credit-ring.ring", "EARLY_CREDIT"),
                                   {"standby-replay.ring", "VALID_FLAG"},

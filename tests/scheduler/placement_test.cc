@@ -107,13 +107,15 @@ TEST(Placement, LeaversThatLingerMakeNoMoreLeave) {
 
 TEST(Placement, AProofByCellsGivesUpOnlyTheWorkersThatAnotherNeeds) {
   ModelFleet fleet(32);
-  ModelJob cells = proof_of(1e9);
+  ModelJob cells = proof_of(5e9);
   cells.by_cells = true;
   fleet.submit(cells);
   fleet.run_for(100);
   fleet.submit(proof_of(1e10));
   fleet.run_for(60);
   EXPECT_EQ(fleet.group_of(1).size(), 31);
+  fleet.run_for(200);
+  EXPECT_LT(fleet.group_of(1).size(), 24);
 }
 
 TEST(Placement, AProofByCellsLosesNoMemberToAJobOfAFewSeconds) {

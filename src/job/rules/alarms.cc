@@ -15,11 +15,29 @@
 
 #include "job/rules/turn.h"
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck::rules {
 namespace {
 
 constexpr uint32_t kStepsOfALadder = 4;  // A bound that needs more may be endless.
+
+// The pilot sizes receives only once a notice has waited. So that is the first step of their ladder, which it
+// works out from the first room, whatever other steps have been taken.
+void size_receives(Turn& turn, const std::string& ladder) {
+  const Tries& tries = turn.next.tries.value();
+  if (kind_of(ladder) != kNoticesOfPair.name || tries.steps.at(ladder) != 1 || turn.due.part != kNone) return;
+  const auto is_of_ladder = [&](const auto& bound) { return family_of(bound.first) == ladder; };
+  Bounds& raised = turn.next.room.raised;
+  Bounds room = tries.raised;
+  for (const auto& bound : raised) {
+    if (is_of_ladder(bound)) room[bound.first] = bound.second;
+  }
+  const Bounds needed = turn.errands.fly_pilot(turn.stage.job->variant, room).needed;
+  for (const auto& bound : needed) {
+    if (is_of_ladder(bound)) raised[bound.first] = std::max(raised[bound.first], bound.second);
+  }
+}
 
 // False if the alarm is not one of room, or if there is no more.
 bool take_steps(Turn& turn) {
@@ -47,6 +65,7 @@ bool take_steps(Turn& turn) {
     if (!larger) return false;
     next.room.raised[bound.name] = std::max(next.room.raised[bound.name], *larger);
   }
+  for (const std::string& ladder : ladders) size_receives(turn, ladder);
   if (reached[Points::kTooNarrow]) ++next.widths.doublings;
   return can_be_searched(*due.written, next.room.raised);
 }
