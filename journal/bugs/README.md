@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 230 | 178 | 46 (28) | 3 | 3 (2) |
+| of 0.5.0 or later | 230 | 181 | 43 (25) | 2 | 4 (3) |
 | earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
