@@ -231,7 +231,8 @@ def test_nor_on_whether_the_pilot_fits_in_memory(tmp_path):
         process reader on rx {
           for (i in 0..2) { f[i] = 1; } await (x == 60); if (x == 3) { never = true; }
         }
-        service idle[i in 4] on rx {
+        service idle[n in 16] on rx {
+          const i = n % 4;
           await (never); loop { f[i] = f[(i + 1) % 4]; f[i] = f[(i + 2) % 4]; f[i] = f[(i + 3) % 4]; }
         }"""
     result = check(tmp_path, text, "--memory=256MiB", "--workers=1", "--exhaustive", status=3)

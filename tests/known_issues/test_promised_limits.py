@@ -4,10 +4,10 @@ from known_bugs import check, expect, known_bug, ringcheck
 
 @known_bug("050-new-two-bounds-stop-at-255")
 def test_an_unstated_store_buffer_is_raised_as_far_as_needed(tmp_path):
-    text = """fabric { } host h { mem x: 0..300; }
+    text = """fabric { } host h { mem x: 0..1100; }
         process p on h { for (i in 1..%d) { x = i; } } process c on h { await (x > 0); await (x != 1); }"""
-    assert check(tmp_path, text % 200)["verdict"] == "safe"
-    result = check(tmp_path, text % 300)
+    assert check(tmp_path, text % 300)["verdict"] == "safe"
+    result = check(tmp_path, text % 1100)
     expect((result["verdict"], result["cause"]), right=("safe", None), known=("incomplete", "default_bound"))
 
 
@@ -40,7 +40,8 @@ def test_sizing_the_queues_needs_no_more_memory_than_the_search(tmp_path):
         process reader on rx {
           for (i in 0..2) { f[i] = 1; } await (x == 60); if (x == 3) { never = true; }
         }
-        service idle[i in 4] on rx {
+        service idle[n in 16] on rx {
+          const i = n % 4;
           await (never); loop { f[i] = f[(i + 1) % 4]; f[i] = f[(i + 2) % 4]; f[i] = f[(i + 3) % 4]; }
         }"""
     result = check(tmp_path, text, "--memory=256MiB", "--exhaustive")
