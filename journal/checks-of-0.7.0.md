@@ -14,10 +14,11 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 | The scheduler | Lost work counted towards the cost of a state. | Reading. |
 | Smaller sizes | A machine that is short of memory skips them, so `incomplete` can depend on the machine. Open. | Reading. |
 | The table of the plan, widths of queues, dead values of long arrays, [every length](every-length-and-every-wrap.md) | No wrong answer. | Reading, and about 120 variants. |
+| The scouts and the weighing of marks, and the pilot | No wrong answer. A proof cuts the trust that it is handed down to what is sound in its own model, a state with too many marks raises an alarm, and the marker's steps reach the point that voids a narrow search. The pilot only raises bounds, and none that a thread can see. | Reading only. |
 
 **What we learnt.** One reader is too few for an argument about where a proof stops: the first checked that ranks cannot rise for ever, and not that the proof stores the state at which a walk ends.
 And a comparison that fails only on a depth has still found something.
 
-**Not read by anyone else:** the scouts and the weighing of marks, the shortening rules of the plan, the fix for device memory, and about half of the prover.
+**Not read by anyone else:** the shortening rules of the plan, the fix for device memory, and about half of the prover.
 
 **Builds in batches hid three errors.** Compiling eight files as one unit halves the processor time of a build, which mattered with many working at once. It hid two missing includes and a false warning of g++, which only the ordinary build showed.
