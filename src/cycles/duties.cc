@@ -160,7 +160,7 @@ class DutySteps final : public Steps {
   void take_actions(uint32_t record) {
     tries_.clear();
     stepper_.scan(state_);
-    stepper_.for_each_candidate([&](uint32_t action) {
+    compiler::for_each_candidate(stepper_.candidates, [&](uint32_t action) {
       for (uint32_t choice = model.table.actions[action].choice;
            stepper_.has_next_choice(action, take(record, action, choice));)
         ++choice;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "language/families.h"
 #include "merge/reductions.h"
 #include "report/verdict.h"
 
@@ -15,8 +16,6 @@ namespace ringcheck {
 inline constexpr std::string_view kStoresName = "stores";
 
 inline std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
-// The elements of one declaration have the same.
-inline std::string family_of(const std::string& bound) { return bound.substr(0, bound.find('[')); }
 
 // The setting by which a variant states it.
 std::string_view setting_of(std::string_view bound);

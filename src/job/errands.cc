@@ -425,6 +425,11 @@ void explain_cost(JobVerdict& verdict, const Errands& errands) {
       verdict.outcome.parts > 1
           ? errands.reductions_off(independent_parts(*verdict.program).programs, verdict.reductions)
           : errands.reductions_off({verdict.program.get(), 1}, verdict.reductions);
+  if (const auto& reached = verdict.outcome.coverage;
+      reached.size() > Points::kOverBudget && reached[Points::kOverBudget] != 0) {
+    add_to(verdict.reductions_off, {std::string(kReductions[Reduction::kPulledSteps].name),
+                                    "in some states too many requests were under way, in too many orders"});
+  }
   const Cause cause = verdict.outcome.cause;
   const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit ||
                         cause == Cause::kNoRoom || is_time_limit(cause);

@@ -440,6 +440,7 @@ struct Points {
     kNeededNumbers,      // A step was tried that only some sequence numbers allow.
     kDrainedTrue,        // A `drained` test gave true.
     kTooNarrow,          // A queue has outgrown its width, so the search is void. See layout/storage.h.
+    kOverBudget,         // The histories of a state took too many events, so it took small steps.
     kPrivateStoresFull,  // As the next, for a thread that stores privately.
     kStoresFull,  // The bound `stores` made a store wait, a thread forget an old value, or a device queue
                   // drain.

@@ -301,7 +301,7 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
 // With early credits that can be any bound, but no fault, missed receive or stray.
 void expect_all_points(const Program& program, std::span<const uint8_t> levels,
                        std::span<const uint8_t> proof, bool places_credits) {
-  std::set<uint32_t> spared;
+  std::set<uint32_t> spared = {Points::kOverBudget};  // Rests count towards it.
   if (places_credits || program.cpu == Cpu::kArm)
     spared.insert(Points::kStoresFull);  // A write there can push out an old value.
   for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) spared.insert(point);
@@ -535,6 +535,7 @@ void compare_narrow(const Program& program, const Model& wide, Reductions reduct
   const auto sure_points = [](const NativeSearch& search) {
     std::vector<uint8_t> points(search.coverage().begin(), search.coverage().end());
     for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) points.at(point) = 0;
+    points.at(Points::kOverBudget) = 0;  // And the budget by their number.
     return points;
   };
   expect(narrow.levels == whole.levels && narrow.kind.has_value() == whole.kind.has_value() &&

@@ -40,6 +40,16 @@ inline bool is_enabled(int64_t status) {
   return status != kNotEnabled && status != kNoMoreChoices && status != kTryNextChoice;
 }
 
+// `candidates` has a bit for each action, as a scan gives them.
+template <typename Visit>
+void for_each_candidate(std::span<const uint64_t> candidates, const Visit& visit) {
+  for (size_t word = 0; word < candidates.size(); ++word) {
+    for (uint64_t bits = candidates[word]; bits != 0; bits &= bits - 1) {
+      visit(static_cast<uint32_t>(word * 64 + std::countr_zero(bits)));
+    }
+  }
+}
+
 class Stepper {
  public:
   // About a millisecond of work().
@@ -70,15 +80,6 @@ class Stepper {
 
   // Gives the ScanFlags, and fills `candidates`.
   int64_t scan(const uint64_t* state) { return run(kernel->scan, state); }
-
-  template <typename Visit>
-  void for_each_candidate(const Visit& visit) const {
-    for (size_t word = 0; word < candidates.size(); ++word) {
-      for (uint64_t bits = candidates[word]; bits != 0; bits &= bits - 1) {
-        visit(static_cast<uint32_t>(word * 64 + std::countr_zero(bits)));
-      }
-    }
-  }
 
   int64_t take(uint32_t action, uint32_t choice, const uint64_t* from, uint64_t* to) {
     const int64_t status = take_keeping(action, choice, from, to);

@@ -312,7 +312,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
 bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
   const int64_t flags = stepper_.scan(state);
   order_.clear();
-  stepper_.for_each_candidate([&](uint32_t action) {
+  for_each_candidate(stepper_.candidates, [&](uint32_t action) {
     const Action& step = actions_[action];
     if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor]
                                          : !is_never_a_way(program_, step.kind, step.actor, step.choice)) {

@@ -119,8 +119,6 @@ Headway::Headway(const PullTable& table) {
   for_good_.add(layout.loss.bit_field());
   for_good_.add(layout.link_failures.bit_field());
   for (EndId end = 0; end < table.program.ends(); ++end) {
-    const bool counts = !table.plan.usage.resets_either_end(end) && !table.plan.may_hide_hangs;
-    completions_.push_back(counts ? layout.directions[end].completions.size_column().place() : Place());
     if (!table.plan.usage.ends[end].resets()) {
       for_good_.add(layout.directions[end].error.bit_field());
     }

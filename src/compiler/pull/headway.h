@@ -19,9 +19,7 @@
 //
 // Likewise a time-out is left out of the way to quiet successors if a thread *heeds* it. That thread waits at
 // an eager `poll` of the end, or has an action that begins with `poll`, `has_completion` or `failed` there,
-// is taken after each history, and makes headway in each step that finds the end in error. If the end has a
-// completion already, each other step must poll one, and neither end may be reset. For the hang has that end
-// in error for good, with only so many completions ahead of the error, and none can join them.
+// is taken after each history, and makes headway in each step that finds the end in error.
 // awaited_events.cc builds on this.
 //
 // A step leaves each event pending, or pulls it. So an event that fails, or a fault that can fire, is met at
@@ -54,10 +52,6 @@ class Headway {
   // Whether some thread's rank has risen, and each that was at an anchor is at one of no lower rank,
   // which no pulled step passes.
   bool raises_ranks(const uint64_t* state, const uint64_t* later) const;
-  // Whether the step has taken one of that end's, and no later step could bring it back after a time-out.
-  bool uses_up_completion(EndId end, const uint64_t* state, const uint64_t* next) const {
-    return completions_[end].read(next) < completions_[end].read(state);
-  }
   bool delivers(const uint64_t* state, const uint64_t* next) const {
     return delivered_.differ_in(state, next);
   }
@@ -81,8 +75,7 @@ class Headway {
   bool raises_rank(uint32_t thread, const uint64_t* state, const uint64_t* next) const;
 
   BitSet delivered_;
-  BitSet for_good_;                 // Each of these fields moves only one way.
-  std::vector<Place> completions_;  // By end: their number, or no bits.
+  BitSet for_good_;  // Each of these fields moves only one way.
   std::vector<OfThread> threads_;
 };
 

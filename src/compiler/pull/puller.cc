@@ -89,15 +89,12 @@ inline void Puller::note_sureness(const Move& move, size_t first_step, const uin
   }
   const EndId end = flags >> Tape::kEndShift;
   bool is_sure = (flags & Tape::kSure) != 0;
-  const bool polls = (flags & Tape::kPolls) != 0;
-  bool heeds = polls || (flags & Tape::kHeeds) != 0;
+  bool heeds = (flags & Tape::kHeeds) != 0;
   for (size_t step = first_step; step < tape_.steps.size() && (is_sure || heeds); ++step) {
     if (!makes_headway(move, step, state)) {
-      const uint64_t* next = tape_.steps.state(step);
       is_sure = false;
       heeds = heeds && tape_.steps.status(step) == kTaken &&
-              table_.layout.directions[end].error.read(next) == 0 &&
-              (!polls || headway_->uses_up_completion(end, state, next));
+              table_.layout.directions[end].error.read(tape_.steps.state(step)) == 0;
     }
   }
   goes_on_ = is_sure;
@@ -256,6 +253,7 @@ int64_t Puller::expand(const uint64_t* state) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
   }
   if (tape_.budget < 0) [[unlikely]] {
+    stepper_.coverage()[Points::kOverBudget] = 1;
     tape_.begin();
     tape_.open(state, false);
     take_steps(state);

@@ -328,8 +328,8 @@ void Puller::tell_sureness(const Move& move, const Try& first) {
   if (first.status == kTaken) {
     tape_.raise(Tape::kSure);
   }
-  if (is_ready_after_time_out(table_.program, at) && (was_retried_ || first.status == kTaken)) {
-    tape_.raise(was_retried_ ? Tape::kHeeds : Tape::kPolls, at.pick.ids[first.pick]);
+  if (was_retried_ && is_ready_after_time_out(table_.program, at)) {
+    tape_.raise(Tape::kHeeds, at.pick.ids[first.pick]);
   }
 }
 

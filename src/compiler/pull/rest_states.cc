@@ -53,7 +53,7 @@ void Puller::finish_events(size_t part, EventId from, State state) {
 // The events that no error can cut off have happened in every rest. An error takes nothing away that a thread
 // waits for. So if those events let a thread go on after each of their histories, there is no rest, and the
 // ways in which a time-out can cut a long queue need not be tried. A drain is no such event, since it needs
-// the write of a queue pair, and only the events of device memory need those of another part.
+// the write of a queue pair. An atomic can need another part's update too, but that has been accepted.
 bool Puller::must_wake() {
   if (std::ranges::count(table_.used_parts, table_.part_of_drains()) != 0) return false;
   const size_t own_steps = tape_.steps.size();

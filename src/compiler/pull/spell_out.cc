@@ -124,7 +124,7 @@ class Speller {
     const std::vector<uint64_t> from = state_;
     int64_t status = kNotEnabled;
     stepper_.scan(from.data());
-    stepper_.for_each_candidate([&](uint32_t index) {
+    for_each_candidate(stepper_.candidates, [&](uint32_t index) {
       const Action& action = model_.table.actions[index];
       if (step_id(action.kind, action.actor, choice) == step &&
           (action.more_choices ? choice >= action.choice : choice == action.choice)) {

@@ -33,7 +33,6 @@ class Tape {
     kOldest = 8,      // It has no step that loads an older value.
     kLeftRace = 16,   // Some order of an unheeded word's writes was left out.
     kMayRest = 32,    // See Puller::must_wake().
-    kPolls = 64,      // Likewise as kHeeds, but that end has a completion already.
   };
   static constexpr uint32_t kEndShift = 8;
 

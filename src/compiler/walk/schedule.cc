@@ -4,14 +4,14 @@
 #include <map>
 #include <tuple>
 
+#include "language/families.h"
+
 namespace ringcheck::walking {
 namespace {
 
 constexpr int64_t kSpan = 1 << 20;  // Of the priorities that are drawn.
 // More arms than these on one line are those of a `when (i in ...)` over slots, and share a lane.
 constexpr int64_t kMostArmsOfALine = 8;
-
-std::string stem_of(const std::string& name) { return name.substr(0, name.find('[')); }
 
 // The line of its arm, and the arm that names its lane.
 std::pair<uint32_t, uint32_t> arm_taken(const Program& program, const Action& action) {
@@ -42,10 +42,10 @@ Lanes::Lanes(const Program& program, const ActionTable& table)
     std::string family;
     if (is_of_thread(action.kind)) {
       lane.group = action.actor;
-      family = stem_of(program.threads[action.actor].name);
+      family = family_of(program.threads[action.actor].name);
     } else if (!is_of_host(action.kind)) {
       lane.group = program.threads.size() + action.actor;
-      family = stem_of(program.queue_pair_of(action.actor).name) + (action.actor % 2 == 0 ? "<" : ">");
+      family = family_of(program.queue_pair_of(action.actor).name) + (action.actor % 2 == 0 ? "<" : ">");
       lane.fails_end = lane.is_fault || is_time_out(action.kind);
       lane.is_leftover = !lane.fails_end && action.kind != kCompleteInError;
       lane.loses = action.kind == kVanish || action.kind == kLoseStale || action.kind == kDropAtomics;

@@ -22,14 +22,6 @@ constexpr uint32_t kMostChoicesTried = 4;  // Of those of one action that are en
 constexpr uint64_t kWorkOfAStep = 60;
 constexpr uint64_t kWorkOfACandidate = 8;
 
-template <typename Visit>
-void for_each_candidate(const Position& at, const Visit& visit) {
-  for (size_t word = 0; word < at.candidates.size(); ++word) {
-    for (uint64_t bits = at.candidates[word]; bits != 0; bits &= bits - 1)
-      visit(static_cast<uint32_t>(word * 64 + std::countr_zero(bits)));
-  }
-}
-
 bool moves(int64_t status) { return status == kTaken || is_finding(status, true); }
 
 }  // namespace
@@ -132,7 +124,7 @@ void Walker::rank(Walk& walk, bool wants_fault) {
   const Schedule::Taste taste = taste_ = walk.schedule.taste(walk.dice);
   uint64_t luck = walk.dice.roll() | 1U;
   ranked_.clear();
-  for_each_candidate(walk.at, [&](uint32_t action) {
+  for_each_candidate(walk.at.candidates, [&](uint32_t action) {
     const uint32_t lane = lanes_.of_action[action];
     if (lanes_.all[lane].is_fault && !wants_fault) return;
     luck *= 0x2545f4914f6cdd1d;
@@ -145,7 +137,8 @@ void Walker::rank(Walk& walk, bool wants_fault) {
 // At least 1, and at most `most`. An `any` can have millions, so it doubles and then bisects.
 uint32_t Walker::count_choices(const Position& at, uint32_t action, uint32_t most) {
   const auto has = [&](uint32_t count) {
-    return stepper_.has_next_choice(action, take(at, {action, actions_[action].choice + count - 1}));
+    return stepper_.has_next_choice(action, stepper_.take_keeping(action, actions_[action].choice + count - 1,
+                                                                  at.state.data(), next_.data()));
   };
   uint32_t count = 1;
   while (2 * count <= most && has(2 * count)) count *= 2;
@@ -210,7 +203,7 @@ Move Walker::follow(Position& at, StepId step, bool loosely) {
   stepper_.kernel = &model_.kernel();
   const auto choice = static_cast<uint32_t>(step);
   ranked_.clear();
-  for_each_candidate(at, [&](uint32_t index) {
+  for_each_candidate(at.candidates, [&](uint32_t index) {
     const Action& action = actions_[index];
     stepper_.count_work(1);
     if (action.kind != kind_of(step) || action.actor != actor_of(step)) return;

@@ -10,6 +10,7 @@
 #include "language/lowering/transport.h"
 #include "language/lowering/uncalled.h"
 
+#include "language/families.h"
 #include "language/lowering/lower_crashes.h"
 #include "language/lowering/lower_signals.h"
 #include "language/syntax/diagnostics.h"
@@ -128,13 +129,13 @@ class Declarations {
     drop_needless_lock_fences(program_);
     lower_may_abort(builder_, permits_);
     for (QueuePair& pair : program_.queue_pairs) {
-      check_transport(program_, pair, globals_.find(pair.name.substr(0, pair.name.find('[')))->where);
+      check_transport(program_, pair, globals_.find(family_of(pair.name))->where);
       if (pair.any_arrival && pair.placement != Placement::kAny) {
         pair.any_arrival = false;
         if (program_.variant.defines.contains("fabric.arrival")) {
           continue;  // It is meant for those that can have it.
         }
-        refuse(globals_.find(pair.name.substr(0, pair.name.find('[')))->where,
+        refuse(globals_.find(family_of(pair.name))->where,
                "'{}' has arrival = any, which places words as they come, so it needs placement = any",
                pair.name);
       }

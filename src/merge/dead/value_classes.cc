@@ -80,17 +80,17 @@ class Classifier {
       return std::nullopt;
     }
     std::vector<std::vector<uint32_t>> points_at(thread_.code.size());
-    bool joins_any = false;
+    std::set<uint16_t> at_rests;
     for (uint32_t point = 0; point < at_point_.size(); ++point) {
       if (can_rest_at(flow_.instruction(point).code)) {
         points_at[flow_.points()[point].pc].push_back(point);
-        joins_any =
-            joins_any || std::ranges::any_of(std::views::iota(uint16_t{0}, span_), [&](uint32_t value) {
-              return partitions_[at_point_[point]][value] != value;
-            });
+        at_rests.insert(at_point_[point]);
       }
     }
-    if (!joins_any) {
+    const auto joins_none = [&](uint16_t partition) {
+      return std::ranges::equal(partitions_[partition], std::views::iota(uint16_t{0}, span_));
+    };
+    if (std::ranges::all_of(at_rests, joins_none)) {
       return std::nullopt;
     }
     ValueClasses classes{source_, partitions_, std::vector<Lookup>(thread_.code.size())};

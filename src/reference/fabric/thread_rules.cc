@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "language/families.h"
 #include "language/faults.h"
 #include "language/frontend.h"
 #include "language/locks.h"
@@ -30,7 +31,7 @@ std::string forbidden_abort(const Program& program, const State& state, const Th
   return program.old.infers_intent
              ? told
              : fmt::format("{}. If it is meant to give up then, write `may_abort {} in {};`", told,
-                           as_condition(fired), thread.name.substr(0, thread.name.find('[')));
+                           as_condition(fired), family_of(thread.name));
 }
 
 void join_send_queue(Move& move, EndId id, Request request) {
