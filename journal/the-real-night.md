@@ -142,6 +142,28 @@ Leavers lost about 2% of the night, most of it in the first 40 s, when shares sw
 
 The question for 128 machines: does the eighth end within 600 s, now that a wait costs no levels, the shorter trace has a priced limit, and rests after time-outs are cheaper? That last cause was found on another protocol, and only this run can tell whether it is that of the held-out job.
 
+This is one run of e51a0987. A bug of that hour in the quick compiler failed two jobs and some small ones on every worker, so it says nothing of the shorter trace.
+
+| | |
+|---|---|
+| Time | **Stopped at 602 s**, with `replica-chain` and those two left, and 4.22e9 states: **18.3 µs** each |
+| The limit | 6.3 s |
+| Jobs ended | half at 6 s, and 90% at 553 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 583: half within 0.75 s, and 99% within 3.6 s, without those that failed |
+| By activity | searching 71%, waiting 17%, forming 2.7%, idle 2.1%, moving 2.0%, host 1.9%, exchanging 1.6%, saving 1.2% |
+| The kernel | user 73%, idle 17%, system 6.3%, taken by the host 3.6% |
+
+| job | worker-seconds, before and now | why |
+|---|---|---|
+| `replica-chain`, depth 256 | 26,000 for 7.8e7 states; 41,000 for 1.6e8 | Its first 6e7 states now took 35 µs, and those past 1e8 again 500 to 700. So one cause is mended, and another is not. |
+| `stripes-flush`, 12 slots | 2.6 µs a state; 6.7 | On 49 workers it outgrew their memory, and its last 9% took as long as the rest. |
+| `gpu-inbox`, depth 256 | 12,200; **1,400** | Its wait cost 135. That is the ladder's gain by itself. |
+
+It also showed two faults of my own.
+Doubling gave `stripes-flush` 12 receives where the pilot would have given 18, and the next wait came only after 2e8 states. The pilot now makes that first step. I had first blamed the pilot's small budget, but 16 times its work changed one figure of eight, by one.
+And my steeper forecast let a swing take 52 of a group's 60 members, whose hand-over stopped it for 17 s. A grown group now keeps its members for 200 s.
+
 ## What stands in the way
 
 The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.
