@@ -80,10 +80,14 @@ LoggedEvent parse_event(std::string_view text, bool is_last) {
 void require_among(const std::optional<std::string>& name, const char* what, const auto& all,
                    const auto& name_of) {
   std::vector<std::string> names;
+  names.reserve(std::ranges::distance(all));
   for (const auto& each : all) names.emplace_back(std::invoke(name_of, each));
   if (!name || std::ranges::count(names, *name) != 0) return;
   constexpr size_t kMostListed = 12;
-  if (names.size() > kMostListed) names.resize(kMostListed + 1), names.back() = "...";
+  if (names.size() > kMostListed) {
+    names.resize(kMostListed);
+    names.emplace_back("...");
+  }
   throw InputError(fmt::format("there is no {} '{}'{}{}", what, printable(*name),
                                names.empty() ? "" : ", only ", fmt::join(names, ", ")));
 }

@@ -192,7 +192,8 @@ std::vector<uint32_t> suspects_at(const Point& best, const Positions& furthest, 
   }
   std::ranges::sort(ranked);
   std::vector<uint32_t> threads;
-  for (const auto& each : ranked) threads.push_back(std::get<uint32_t>(each));
+  std::ranges::transform(ranked, std::back_inserter(threads),
+                         [](const auto& each) { return std::get<uint32_t>(each); });
   return threads;
 }
 

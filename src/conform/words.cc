@@ -29,8 +29,9 @@ std::vector<Alternative> alternatives_to(const Entry& entry, const Searched& sea
   std::vector<Alternative> own;
   std::ranges::copy_if(searched.alternatives, std::back_inserter(own),
                        [&](const Alternative& each) { return each.thread == thread; });
-  std::ranges::stable_sort(own, {}, [&](const Alternative& each) {
-    return std::pair(each.event.kind != entry.event.kind, each.event.qp != entry.event.qp);
+  std::ranges::sort(own, {}, [&](const Alternative& each) {
+    return std::tuple(each.event.kind != entry.event.kind, each.event.qp != entry.event.qp,
+                      json_line(each.event));
   });
   return own;
 }

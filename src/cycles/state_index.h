@@ -32,7 +32,8 @@ class StateIndex {
   }
 
   uint32_t size() const { return size_; }
-  size_t bytes() const { return slots_.size() * sizeof(Slot); }
+  // With those that it will soon take to grow.
+  size_t bytes() const { return slots_.size() * sizeof(Slot) * (size_ > slots_.size() / 4 * 3 ? 5 : 2) / 2; }
 
  private:
   static constexpr size_t kFirstSlots = 1024;

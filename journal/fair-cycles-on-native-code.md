@@ -1,0 +1,64 @@
+# Fair cycles on native code
+
+## The problem
+
+An endless failover ring (two paths, one link failure, one I/O in flight) is proved in 28,037 pulled states. With its one goal made fair it had no verdict:
+the search for cycles took literal steps on the reference checker, at about 27,000 states a second and 500 bytes each, showed no progress, and at a time limit blamed a thread's position.
+All times here are single runs on one core of a busy machine.
+
+## What I measured before I built
+
+| steps of that ring | states | time |
+|---|---|---|
+| pulled | 28,037 | 1 s |
+| small, native | 19,548,706 | 84 s |
+| small, with no eager step of a thread | the same | 80 s |
+
+My first plan was only the old search on native code. The table ended that: it would have met no target, since the fabric's own orders are 700 times the states. So there are two searches.
+On a model of a library's port failover, eager steps of threads gain 2.9 times (149,084 against 429,380 states). I gave that up, since with one step of one thread in each arc the argument is short and needs no record of eager steps.
+
+## The proof by moves
+
+I had taken it as settled that pulled steps lose fair cycles. They do lose *fairness*: a stored state does not show whether a thread could have been blocked. But they keep each thread's moves.
+If no cycle with a move lacks the goal, a starving run has a last move, and then it is a hang, which the job has ruled out. That needs no duty at all.
+
+| variant | 0.6.0 | now | decided by |
+|---|---|---|---|
+| the ring | no verdict | 28,037 states, 2 s for the whole job | moves |
+| port failover, one message, with `fair finish` | could not be asked | 4,048 states, 3 s | moves |
+| the same, three messages | | 16,581 states, 3 s | moves |
+| one message, a fair goal and an idle service that spins | no verdict in 2.8 GiB | 466,009 states, 5 s | duties |
+
+Each step notes in the state itself whether it moved and which goals it served, and the search clears those bits before it hashes. So the puller and its tape needed no change.
+At first only steps of threads counted as moves, which assumed that the fabric cannot loop. A reader asked whether that holds for each rule. Now any step but a failing try is a move, so nothing rests on it.
+
+## Duties on small steps
+
+The labels may only err towards fairness, and the reference checker confirms each cycle. So the native duties could be coarser: one for all that an end sends.
+The hard part was the early steps of the fabric beside a queue that two threads use, where the reference checker takes literal steps. Counting each wait there as a two-way test reuses the plan's own rules, and needs no new code in either engine.
+
+A native cycle leaves out the tries that change nothing, so it does not replay as it is. I had meant to splice them in. It was simpler to let the reference checker search the few states along the cycle.
+
+## Memory
+
+| design | bytes a state | why not |
+|---|---|---|
+| keep all arcs | about 75, counted | |
+| depth first, with no arcs | 16, counted | No batches, long cycles, and a large strongly connected set needs its states on the stack. Not built. |
+| regions | about 28, measured on the ring with a spinning thread | |
+
+A region's arcs are dropped once it is judged, and fingerprints are the shard's tables, with their overflow. That is about 18 times the states of 0.6.0 in the same memory, against a target of 100.
+The largest region stands in the way: its index and arcs stay in memory. A depth-first pass inside a region, or arcs on disk, would come next. Each goal is a pass of its own.
+
+## Checks
+
+`compare_cycles --native` holds both searches against the reference checker with no reduction. Its variants contend for queues, locks and leases, or are those of 21 other generators made endless.
+Of 15,600 seeds, 10,780 were small enough: 4,110 starve, the proof by moves settled 3,349, and none disagreed. Each trace was replayed. In 109 (1%) a native cycle was not fair in literal steps, and the reference checker had to search it all.
+The four that I read had an `any` before an `assume` beside a lease, `quiet()` in an arm for the lease, or a hang. A first run had 13%, nearly all from variants whose first step was a violation.
+
+## Left
+
+- A thread that spins beside a ring costs small steps. If the moves of a cycle only read, the fabric comes to rest in it, so only the quiet successors of its states would need duties. Not argued to the end.
+- The proof by moves makes quiet successors that it does not use. Leaving them out made the search for logs 20 times faster.
+- One core. A region's batches could be expanded by several threads.
+- A worker gives this search no disk, and shows none of its progress.
