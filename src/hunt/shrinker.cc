@@ -13,6 +13,11 @@ namespace {
 constexpr uint64_t kMostFruitlessTries = 1024;
 constexpr size_t kWaypoints = 16;  // At most 4 MiB, which fit in the margin of any limit on memory.
 
+// That is easier to read, and sequence numbers allow it more often.
+void keep_fabric_in_order(std::span<StepId> steps) {
+  for (StepId& step : steps) step = step == 0 || is_of_thread(kind_of(step)) ? step : lane_of(step) << 32U;
+}
+
 }  // namespace
 
 bool Shrinker::ended() const { return best_.path.empty() || fruitless_ >= kMostFruitlessTries; }
@@ -30,10 +35,8 @@ void Shrinker::edit(std::vector<StepId>& script) {
     case 2:
       std::ranges::replace_if(stretch, [&](StepId step) { return lane_of(step) == lane_of(some); }, 0);
       break;
-    case 3:  // The fabric keeps its order, which is easier to read, and which sequence numbers allow more
-             // often.
-      for (StepId& step : stretch)
-        step = step == 0 || is_of_thread(kind_of(step)) ? step : lane_of(step) << 32U;
+    case 3:
+      keep_fabric_in_order(stretch);
       break;
     default: {  // One lane goes first, or last.
       std::vector<StepId> later;
@@ -53,9 +56,13 @@ void Shrinker::begin() {
   Try& attempt = try_.emplace(Try{.script = best_.path,
                                   .patience = dice_.one_in(2) ? 0 : dice_.any_scale(1, 7),
                                   .loose = dice_.one_in(4)});
-  do {
-    edit(attempt.script);
-  } while (dice_.one_in(3));
+  if (waypoints_.empty()) {
+    keep_fabric_in_order(attempt.script);  // The first try, since a find that no numbers allow is of no use.
+  } else {
+    do {
+      edit(attempt.script);
+    } while (dice_.one_in(3));
+  }
   attempt.unedited = std::ranges::mismatch(attempt.script, best_.path).in1 - attempt.script.begin();
   if (waypoints_.empty()) waypoints_[0] = runner_.start();
   std::tie(attempt.first, attempt.at) = *std::prev(waypoints_.upper_bound(attempt.unedited));
