@@ -52,7 +52,10 @@ Ranges needed little. States for a range that nobody owns wait like those for a 
 | A lap was ended two bands above that line, so all 5e8 states became the base. | It ends only where less than a 16th of the work lies above. |
 | One band of four values had 40% of the job. | A first lap has at most two values in a band. |
 
-These were made together, so what each gains alone is not known.
+These were made together, so what each gains alone is not known. **The job has not been run again on 128 workers.**
+
+Before those changes, `stripes-flush` with 12 slots and 24 messages ended on 49 real workers, with 2.87e9 states in 103 GB. But its last 9% took 230 s. Its count stood still for about 25 s, fell by over 3e8, and took a minute to come back.
+That fits a lap that ended with 13% of the job in its base. A 16th is still dear, and no run has tuned it.
 
 ## Long proofs
 

@@ -85,6 +85,16 @@ TEST(CellMemory, ALapEndsEarlyWhenMemoryIsShortAndCountsTheSame) {
     EXPECT_EQ(group.member(member).status().last_trouble, "");
 }
 
+TEST_P(CellLaps, TheCountOfStatesNeverFallsWithoutAFault) {
+  begin(3);
+  uint64_t most = 0;
+  group.run_until([&] {
+    EXPECT_GE(group.leader().status().states, most);
+    most = group.leader().status().states;
+    return HasFailure();
+  });
+}
+
 TEST_P(CellLaps, MemoryIsFlat) {
   const auto peak_bytes = [&](uint32_t values) {
     LanesOptions lanes = kLong;

@@ -4,6 +4,7 @@
 // see common/books.h. Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -178,7 +179,10 @@ class Leader {
   void find_stragglers();
   void add_up();
   void forecast(uint64_t now_us);
-  uint64_t states() const { return (lap_ ? lap_->base.below.count : 0) + totals_.found; }
+  // The entries of a base have been found, even before they are filed.
+  uint64_t states() const {
+    return lap_ ? lap_->base.below.count + std::max(totals_.found, lap_->base.entries.count) : totals_.found;
+  }
 
   // These are in laps.cc.
   bool has_heard_all() const;
