@@ -34,7 +34,9 @@ One run of `shared-inbox` (2 clients, 9 slots, 4.3e7 states) on three workers of
 | From the kill until it searched again | about 4 s, of which the restore took 1.5 |
 | The next checkpoint, which writes all anew | 0.9 s |
 
-The hold has not been timed on a large group. On 1,000 members, emptying the outlets should take about a second.
+In an eighth of the night on 128 workers, holds cost far more than that. A proof with states of 500 µs waited for 14% of its time, where it had waited for 1% without checkpoints, and some holds took over 10 s. A member obeys only between batches, which had up to 256 states whatever they cost. That is the likely cause, so batches are now sized to about 60 ms.
+A proof of 2.9e9 states on 48 workers had no whole checkpoint for five minutes, probably since its disks lacked room. One leader spent 20% of that job waiting and 6% saving. The gap now doubles twice while a member refuses, and leavers then do not wait for a hand-over. **Neither change has been timed on a cluster.**
+Hand-overs stopped their groups for 6 to 20 s, the checkpoint that follows included.
 
 A campaign of 100 faults on five workers, three at a time, broke no promise. It had 212 checkpoints of cells, 69 restores, 7 hand-overs and one damaged image. Its load was mostly proofs, and it left out the kinds of fault that aim at the store or at one coordinator.
 

@@ -1,5 +1,6 @@
 // A proof by cells through power cuts, while it is set aside, and when members leave.
 #include "cells/proofs.h"
+#include "support/meddled_model.h"
 
 namespace ringcheck {
 namespace {
@@ -198,6 +199,44 @@ TEST_F(CellCheckpoints, TheAuditWaitsForALeaderThatMustFileTheInitialStateAgain)
   group.assignment.leader = group.assignment.members.back();
   group.assign();
   finish(true);
+}
+
+TEST_F(CellCheckpoints, AFullDiskMakesThemRarerAndNoLeaverWaitsForOne) {
+  begin_with(group, 4);
+  const MemberId leaver = any_follower(group);
+  group.disk(leaver).full = true;
+  std::set<std::string> images;
+  const auto note_images = [&] {
+    for (const std::string& name : group.disk(group.assignment.leader).list()) {
+      if (name.starts_with("image")) images.insert(name);
+    }
+  };
+  group.run_until([&] { return note_images(), states() > 9'000; });
+  EXPECT_LE(images.size(), 4);
+  group.unlist(leaver);
+  group.assignment.leaving = {leaver};
+  group.assign();
+  group.run_for(2'000);
+  EXPECT_EQ(group.leader().status().released, std::vector{leaver});
+  finish(true);
+}
+
+TEST(CellHolds, DearStatesAreTakenInSmallBatchesSoThatOrdersNeedNotWait) {
+  const std::shared_ptr<const Model> real = lanes_model(safe_lanes());
+  MemberConfig config = cells_config(safe_lanes());
+  config.tuning.message_us = 20;
+  config.tuning.slice_states = 256;
+  config.tuning.cell_states = 1 << 18;
+  std::optional<TestGroup> group;
+  size_t most_states = 0;
+  const auto dear = std::make_shared<MeddledModel>(real, [&](Expander& steps, auto records) {
+    most_states = std::max(most_states, records.size() / real->state_words());
+    group->spend(1'000 * records.size() / real->state_words());
+    return steps.expand(records);
+  });
+  begin_with(group.emplace(dear, config), 1);
+  expect_same_proof(group->finish(), on_one_thread(safe_lanes()));
+  EXPECT_LE(most_states, 4);
 }
 
 TEST_F(CellCheckpoints, StatesAreNotWrittenAgainAndAgain) {

@@ -15,8 +15,9 @@
 namespace ringcheck::cells {
 namespace {
 
-constexpr double kSearchPerHold = 10;  // Unless that would put a checkpoint off by more than
-constexpr double kMostDelay = 1.5;     // this, times SearchTuning::most_lost_us.
+constexpr double kSearchPerHold = 10;   // Unless that would put a checkpoint off by more than
+constexpr double kMostDelay = 1.5;      // this, times SearchTuning::most_lost_us.
+constexpr uint32_t kMostDoublings = 2;  // Of the gap, while some disk has no room.
 // A member that comes late sends the group back only for a checkpoint with so many times its states.
 constexpr double kGainOfGoingBack = 1.25;
 
@@ -131,7 +132,7 @@ uint64_t Leader::checkpoint_gap_us() const {
                                1e6 / static_cast<double>(hands_.size());
   const double gap_us = std::min(std::sqrt(2 * cost_us / losses_per_us), most_us);
   const double paying_us = std::min(kSearchPerHold * cost_us, std::max(kMostDelay * most_us, cost_us));
-  return static_cast<uint64_t>(std::max(gap_us, paying_us));
+  return static_cast<uint64_t>(std::max(gap_us, paying_us)) << saving_.refusals;
 }
 
 // All that stay share the search of a leaver's cells, but only one takes in its image.
@@ -150,7 +151,7 @@ bool Leader::is_handing_over_cheaper() const {
   // A straggler's own time says nothing of the others'.
   const double stake_us =
       states * static_cast<double>(totals_.searching_us) / static_cast<double>(totals_.expanded + 1);
-  return setup_.has_log() && leavers > 0 &&
+  return setup_.has_log() && leavers > 0 && saving_.refusals == 0 &&
          stake_us / stayers >
              2 * tuning.checkpoint_us + tuning.checkpoint_us_per_byte * bytes / std::min(leavers, stayers);
 }
@@ -184,7 +185,9 @@ void Leader::make_cut() {
   distrusts_images_ = false;
   for (auto& [member, hand] : hands_) {
     hand.is_saving = hand.has_started();
-    if (hand.is_saving) send(member, letter, true);
+    if (!hand.is_saving) continue;
+    hand.ordered_cut = saving_.cut;
+    send(member, letter, true);
   }
 }
 
@@ -193,6 +196,10 @@ void Leader::settle_cut() {
   saving_.is_owed = false;
   const Cut cut = cuts_on_offer()[saving_.cut];
   saving_.is_whole = cut.is_whole;
+  const bool is_refused = std::ranges::any_of(hands_, [&](const auto& entry) {
+    return entry.second.ordered_cut == saving_.cut && !cut.offers.contains(entry.first);
+  });
+  saving_.refusals = is_refused ? std::min(saving_.refusals + 1, kMostDoublings) : 0;
   if (!cut.is_whole) return;
   saving_.searching_us = cut.searching_us;
   note_ = fmt::format("has a checkpoint of {} states in cells", cut.states);

@@ -67,6 +67,7 @@ class Leader {
     bool is_restoring = false;  // It has a part in this epoch's restore.
     bool is_saving = false;
     bool has_told_stock = false;
+    uint64_t ordered_cut = 0;  // The last that it was to save.
     uint64_t orders = 0;
     uint64_t awaited_order = 0;    // The last that it must answer.
     uint64_t started_at = 0;       // The order with which it did.
@@ -124,6 +125,7 @@ class Leader {
     uint64_t held_us = 0;       // For the last cut.
     uint64_t searching_us = 0;  // That the last whole one has.
     uint64_t restored_states = 0;
+    uint32_t refusals = 0;  // So many cuts in a row have lacked the image of a member that is present.
   };
 
   uint64_t news_gap_us() const;

@@ -325,7 +325,9 @@ bool Owner::take_parcels() {
 void Owner::expand() {
   if (!steps_.is_midway()) {
     batch_cell_ = to_expand_.size() > 0 ? nullptr : &holdings_.next_cell();
-    batch_ = batch_cell_ != nullptr ? holdings_.begin_batch(*batch_cell_, room_) : to_expand_.read(room_);
+    const auto room = std::span(room_).first(std::min(room_.size(), batch_states_ * steps_.words));
+    batch_ = batch_cell_ != nullptr ? holdings_.begin_batch(*batch_cell_, room) : to_expand_.read(room);
+    batch_us_ = 0;
   }
   const Sums successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
   steps_.check_successors();
@@ -335,6 +337,15 @@ void Owner::expand() {
   effort_.expanded += batch_.size() / steps_.words;
   if (batch_cell_ != nullptr) return holdings_.end_batch(*batch_cell_, batch_);
   books_.expanded_again += holdings_.sums_of(batch_);
+}
+
+// Orders wait for the end of a batch, and the whole group may wait for them.
+void Owner::size_next_batch(uint64_t last_states) {
+  const double mean_us = recent_states_ > 0 ? recent_own_us_ / recent_states_ : 0;
+  const double state_us =
+      std::max(mean_us, static_cast<double>(batch_us_ + 1) / static_cast<double>(last_states));
+  const auto fitting = static_cast<size_t>(static_cast<double>(pace_.rich_us) / state_us);
+  batch_states_ = std::clamp<size_t>(fitting, 1, std::min(2 * batch_states_, room_.size()));
 }
 
 void Owner::scout() {
@@ -369,9 +380,12 @@ bool Owner::search() {
   const uint64_t before = effort_.expanded;
   const uint64_t stepped = steps_.expanded;
   do {
+    const uint64_t expanded = effort_.expanded;
     take_a_step();
     const uint64_t step_us = now_us_;
     charge(Activity::kSearching);
+    batch_us_ += now_us_ - step_us;
+    if (effort_.expanded > expanded) size_next_batch(effort_.expanded - expanded);
     scouting_us_ += is_scouting_ ? now_us_ - step_us : 0;
   } while (has_work() && now_us_ - begun_us < pace_.slice_us &&
            steps_.expanded - stepped < setup_.config.tuning.slice_states);

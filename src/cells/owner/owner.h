@@ -68,6 +68,7 @@ class Owner {
   bool search();
   void take_a_step();
   void expand();
+  void size_next_batch(uint64_t last_states);
   void scout();
 
   uint64_t backlog() const {
@@ -118,6 +119,8 @@ class Owner {
 
   std::vector<uint64_t> room_ = std::vector<uint64_t>(steps_.batch_words);
   std::span<const uint64_t> batch_;
+  size_t batch_states_ = 8;  // At most.
+  uint64_t batch_us_ = 0;
   Cell* batch_cell_ = nullptr;  // Null if the batch is expanded again.
   Effort effort_;               // Its coverage is only that of the images that it took in.
   double recent_us_ = 0;        // What so many states have lately taken.
