@@ -1,5 +1,5 @@
-// More room only adds runs. So a run with the default bounds stands, and where there is none, each default
-// bound that made a step wait is raised.
+// More room only adds runs. So a run with the default bounds stands. Where there is none, each default bound
+// that made a step wait is raised, and receives may come late.
 #include "conform/conform.h"
 
 #include <fmt/core.h>
@@ -83,6 +83,16 @@ Answer confirmed(const compiler::NativeModel& model, const Logs& logs, Searched 
   return {.kind = Answer::kConforms, .searched = std::move(found), .faults = run.faults()};
 }
 
+// The logs may cut off each run before it comes to a refusal, which is how a job learns that it needs late
+// receives.
+Needs needs_after(const Program& written, const Program& searched, const std::vector<bool>& reached) {
+  Needs needs = needs_of(written, searched, reached);
+  if (std::ranges::any_of(searched.queue_pairs,
+                          [](const QueuePair& pair) { return pair.rnr_fails || pair.has_pieces(); }))
+    needs.late_receives.merge(all_late_receives(searched));
+  return needs;
+}
+
 }  // namespace
 
 Answer hold_against(const Program& written, const Logs& logs, const Watcher& goes_on) {
@@ -102,14 +112,13 @@ Answer hold_against(const Program& written, const Logs& logs, const Watcher& goe
       if (reductions.logged_values == kMostLoggedValues)
         throw InputError("error: one step of the variant has too many events");
       reductions.logged_values *= kGrowth;
-    } else if (const Needs needs = needs_of(written, model.program, found.reached);
-               needs.waiting.empty() && needs.unsized.empty()) {
+    } else if (const Needs needs = needs_after(written, model.program, found.reached); needs.empty()) {
       if (!has_left_out_runs(model.program, found.reached))
         return {.kind = Answer::kDiffers, .searched = std::move(found)};
       return {.reason = "it may take strays or late loads that were not followed",
               .searched = std::move(found)};
-    } else if (const std::optional<Bounds> larger = raise_bounds(written, raised, {.waiting = needs.waiting});
-               larger && !needs.waiting.empty()) {
+    } else if (const std::optional<Bounds> larger = raise_bounds(written, raised, needs);
+               larger && *larger != raised) {
       raised = *larger;
     } else {
       return {.reason = undecided_by(written, needs), .searched = std::move(found)};

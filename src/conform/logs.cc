@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMostDepth = 16;
+constexpr size_t kMostUnknownKeys = 16;  // That are named.
 
 std::string declaration_of(const std::string& name) { return name.substr(0, name.find('[')); }
 std::string subject_of(const LoggedEvent& event) { return event.qp.value_or(event.stream.value_or("")); }
@@ -29,19 +30,21 @@ bool has_type(const json& value, const std::vector<int64_t>*) {
   return value.is_array() && std::ranges::all_of(value, is_integer);
 }
 
+// It takes the key out of the line.
 template <typename Value>
-void read_key(const json& line, const char* key, const char* type, std::optional<Value>& into) {
+void read_key(json& line, const char* key, const char* type, std::optional<Value>& into) {
   const auto found = line.find(key);
-  if (found == line.end() || found->is_null()) return;
-  if (!has_type(*found, static_cast<Value*>(nullptr)))
+  if (found == line.end()) return;
+  if (!found->is_null() && !has_type(*found, static_cast<Value*>(nullptr)))
     throw InputError(fmt::format("\"{}\" must be {}", key, type));
-  into = found->get<Value>();
+  if (!found->is_null()) into = found->get<Value>();
+  line.erase(found);
 }
 
-LoggedEvent parse_event(std::string_view text, bool is_last) {
+LoggedEvent parse_event(std::string_view text, bool is_last, std::set<std::string>& unknown_keys) {
   if (const std::optional<std::string> excess = json_excess(text, kMostDepth))
     throw InputError("this line " + *excess);
-  const json line = json::parse(text, nullptr, false);
+  json line = json::parse(text, nullptr, false);
   if (!line.is_object()) {
     throw InputError(is_last && text.starts_with('{')
                          ? "the log ends within this line; it may have been cut off"
@@ -67,6 +70,8 @@ LoggedEvent parse_event(std::string_view text, bool is_last) {
     read_key(line, key, "an integer", *into);
   read_key(line, "values", "a list of integers", event.values);
   read_key(line, "signaled", "true or false", event.signaled);
+  for (auto key = line.begin(); key != line.end() && unknown_keys.size() < kMostUnknownKeys; ++key)
+    unknown_keys.insert(key.key());
   if (!host || !kind) throw InputError(fmt::format("this event has no \"{}\"", host ? "event" : "host"));
   const auto* const known = std::ranges::find(LoggedEvent::kKinds, *kind);
   if (known == LoggedEvent::kKinds.end())
@@ -115,7 +120,7 @@ void Logs::read(const std::string& name, std::string_view text) {
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
     std::string place = fmt::format("{}:{}", name, number);
     try {
-      LoggedEvent event = parse_event(line, is_last);
+      LoggedEvent event = parse_event(line, is_last, unknown_keys_);
       check_names(event);
       const uint32_t thread = thread_of(event);
       topics_.emplace(thread, event.kind, declaration_of(subject_of(event)));
@@ -190,6 +195,8 @@ std::vector<std::string> Logs::uncovered() const {
     if (!has({thread, kind, declaration_of(name)}) && std::ranges::count(phrases, phrase) == 0)
       phrases.push_back(std::move(phrase));
   }
+  for (const std::string& key : unknown_keys_)
+    phrases.push_back(fmt::format("the unknown key '{}'", printable(key)));
   return phrases;
 }
 

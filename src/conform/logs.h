@@ -23,7 +23,7 @@ class Logs {
 
   // Whether the logs would have this event of the model, if they went on so long.
   bool cover(uint32_t thread, const LoggedEvent& event) const;
-  // What the variant can do, and they leave out: "the posts of sender on probe".
+  // What is not checked: "the posts of sender on probe", or "the unknown key 'time'".
   std::vector<std::string> uncovered() const;
 
   const std::vector<Entry>& of(uint32_t thread) const { return entries_[thread]; }
@@ -38,8 +38,9 @@ class Logs {
   bool has(const Topic& topic) const;
 
   const Program& program_;
-  std::set<std::tuple<uint32_t, LoggedEvent::Kind, std::string>> abilities_;  // Likewise, by full names.
+  std::set<Topic> abilities_;  // With full names.
   std::set<Topic> topics_;
+  std::set<std::string> unknown_keys_;
   std::vector<std::vector<Entry>> entries_;
 };
 

@@ -84,7 +84,7 @@ std::string answer_text(const Program& program, const Logs& logs, const Answer& 
     text += departure_text(program, logs, searched);
   }
   if (const std::vector<std::string> phrases = logs.uncovered(); !phrases.empty())
-    text += fmt::format("Not in the logs, and so not checked: {}.\n", fmt::join(phrases, "; "));
+    text += fmt::format("Not checked: {}.\n", fmt::join(phrases, "; "));
   return text;
 }
 

@@ -67,7 +67,7 @@ def test_the_events_of_a_witness_conform(tmp_path, example):
 def test_logs_share_no_clock_and_may_end_early_or_leave_keys_out(tmp_path):
     text = run("conform", *files(tmp_path, notice(value=1), notice(), post(time=5)), status=0).stdout
     assert "with no fault has all 3 events" in text
-    assert "not checked: all of sender on side; the completions of sender on q." in text
+    assert "all of sender on side; the completions of sender on q; the unknown key 'time'." in text
 
 
 def test_a_fault_needs_its_budget(tmp_path):
@@ -88,6 +88,17 @@ def test_default_bounds_are_raised_and_stated_ones_kept(tmp_path):
                  text=PAIR.replace("qp q: tx <-> rx;", "qp q: tx <-> rx { when_full = wait; }"))
     conform(*both, "-DN=40", status=0)
     assert conform(*both, "-DN=40", "-Dfabric.depth=8", status=1)["stops"][0]["at"].endswith(":9")
+
+
+def test_a_receive_can_come_late(tmp_path):
+    text = """fabric { } host tx { } host rx { mem y: bool; } receives pool on rx: 1 = 0;
+        qp q: tx <-> rx { receives = pool; rnr = fail; } qp side: tx <-> rx;
+        process sender on tx { write(q, rx.y, 1, signaled = false); flush(q); poll(q); send(q, 1); poll(q); }
+        process owner on rx { post_recv(pool); if (!y) { send(side, 0); } }"""
+    both = files(tmp_path, completion(status="OK"), completion(status="RNR_EXC"),
+                 {"host": "rx", "event": "post"}, text=text)
+    conform(*both, status=0)
+    conform(*both, "-Dfabric.cpu=sc", status=1)
 
 
 def test_a_limit_gives_no_answer_but_the_best_run(tmp_path):

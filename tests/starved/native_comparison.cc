@@ -11,12 +11,13 @@ namespace {
 
 using cycles::Starvation;
 
-bool may_hang(const Program& program, uint64_t most_states) {
+// Nothing, if the states are too many to tell.
+std::optional<bool> hangs(const Program& program, uint64_t most_states) {
   const ReferenceResult found =
       check_reference(*literal_semantics(program), {.max_states = most_states, .all_kinds = true});
-  return found.cause != Cause::kNone || found.undecided_depth ||
-         std::ranges::any_of(
-             found.traces, [](const Trace& trace) { return trace.violation.kind == ViolationKind::kStuck; });
+  const auto is_hang = [](const Trace& trace) { return trace.violation.kind == ViolationKind::kStuck; };
+  if (std::ranges::any_of(found.traces, is_hang)) return true;
+  return found.cause == Cause::kNone && !found.undecided_depth ? std::optional(false) : std::nullopt;
 }
 
 NativeComparison compare(const Program& program, const CycleOutcome& literal, uint64_t most_states) {
@@ -31,8 +32,10 @@ NativeComparison compare(const Program& program, const CycleOutcome& literal, ui
   } else if (!has_clock(program)) {
     const Starvation quick = cycles::find_starvation(program, {}, true, limits);
     result.is_proved_by_moves = quick.by == Starvation::kMoves && quick.outcome.saw_all;
-    if (literal.trace && quick.outcome.saw_all && !may_hang(program, most_states))
-      result.disagreement = "the proof by moves misses a cycle";
+    const std::optional<bool> is_excused =
+        literal.trace && quick.outcome.saw_all ? hangs(program, most_states) : true;
+    if (!is_excused) return {};
+    if (!*is_excused) result.disagreement = "the proof by moves misses a cycle";
   }
   return result;
 }
