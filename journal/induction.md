@@ -113,7 +113,7 @@ That reading left out `logs`, `memory`, `replies`, `regions`, `flow` and `logic/
 
 ## The first whole reading
 
-One who had not written it went through every file against `docs/fabric.md`, and wrote 30 small variants against doubtful points. **It found no wrong proof.**
+One who had not written it went through every file against `docs/fabric.md`, and wrote 30 small variants against doubtful points. It found no wrong proof, and missed the one below.
 
 | part | what was checked | found |
 |---|---|---|
@@ -125,6 +125,13 @@ One who had not written it went through every file against `docs/fabric.md`, and
 | `regions` | Why a barred site never runs again. A write that is partial at a `revoke`. An `imm` behind its word. Orphans, which the flag for denials already covers. | Nothing. |
 | `flow`, `values`, `layout`, `sites` | Operands that can fail, empty `any`, spans past an array's end, results that do not fit, compare-and-swap on `mod` words, keys past 255, failing covers, notices' forms, overlapping rings. | `fence` was never evaluated. The front end happens to evaluate an operand that can fail beforehand, so no proof was wrong. It is evaluated now. |
 | `path`, `transactions` | Alarms on records of the same move, promises at a shared completion queue, picks after a post. | Records that a thread makes at its start would have been lost. None could be made until `var` arrays became rings. |
+
+## The second reading
+
+A second reader went through all the rules, but not `logic/term.cc`, `logic/solver.cc`, `saved_invariant.cc` or `mapping/`, and **found a wrong proof that the first reader and 39,000 random variants had passed**.
+A post was moved earlier, and its alarm with it. But under `when_full = wait`, a post can come to wait for ever only later, when a rival on a shared pool takes the receive that its end's earlier notice needs.
+Such a post is no longer moved. The second reader then went through each mover for an alarm that only a later state has, and found no other.
+No generator makes two senders on one pool with a full send queue often enough. A job would have caught this one only if its smaller sizes had the hang too.
 
 ## In a job
 
@@ -192,6 +199,9 @@ With a second fault, `fetch-add-tail` is proved in 18 s, and `standby-replay` ha
 | mutants of litmus tests | b2278782, before its rebase | 18,000 | 4,512 | 1,113 proved; 2,874 violations rejected, and none proved |
 | random statements; mutants of rings | likewise | 760 | 660 | 118 proved; 217 violations rejected, and none proved |
 | mutants of litmus tests | 2e38afc1 | 19,000 | 4,887 | 1,205 proved; 3,035 violations rejected, and none proved |
+| random statements, and the generators of `tests/random` | 2e38afc1 | 1,400 | 1,015 | 215 proved; 345 violations rejected, and none proved |
+| endless services that toggle and await flags, against `check` | 2e38afc1 | 2,292 | 2,181 | 229 proved, of which `check` finds 156 safe and leaves 73 undecided; those that were looked at fill a store buffer without end |
+| runs of mutants of litmus tests | 2e38afc1 | 10,000 | 2,687 | 107,480 runs, 14% excused, none lost |
 | runs of random statements, with long `var` arrays, masks and tagged ids | 2e38afc1 | 2,000 | 1,812 | 71,742 runs, 9% excused, 32 undecided, none lost |
 
 ## What stands in the way

@@ -258,6 +258,21 @@ service consumer on b {
   EXPECT_THAT(prove_text(text, {{"LIMIT", "-1"}}).why, HasSubstr("a hang in the loop"));
 }
 
+TEST(Induction, LetsARivalTakeAReceiveWhileAPostWaitsForRoom) {
+  const std::string text = R"(
+param RECEIVES = 2;
+fabric { }
+host a { mem go: bool; }
+host b { mem x: bool; }
+receives pool on b: RECEIVES;
+qp q: a <-> b { receives = pool; depth = 1; frees = ack; signaled = false; }
+qp r: a <-> b { receives = pool; }
+process first on a { send(q, 1); go = true; write(q, b.x, 1); }
+process rival on a { await (go); send(r, 2); })";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"RECEIVES", "1"}}).why, HasSubstr("a post that may wait for ever"));
+}
+
 TEST(Induction, SaysWhatItDoesNotModel) {
   const Attempt attempt =
       prove_text("fabric { cpu = arm; } host a { mem x: bool; } process p on a { x = 1; }");

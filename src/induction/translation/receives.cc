@@ -53,7 +53,6 @@ Formula Receives::is_stalled(EndId sender) const {
                          : pooled_notices(sender, true) >= given_[pool] + program_.pools[pool].posted));
 }
 
-// The ends whose notices draw on the same receives, the sender too.
 std::vector<EndId> Receives::rivals_of(EndId sender) const {
   const uint32_t pool = program_.pool_of(peer_of(sender));
   std::vector<EndId> rivals = pool == kNone ? std::vector{peer_of(sender)} : program_.pools[pool].ends;

@@ -24,9 +24,10 @@ class Receives {
   Formula may_stall(EndId sender) const;
   // It holds in a quiet state in which one does.
   Formula is_stalled(EndId sender) const;
+  // The ends whose notices draw on the same receives, the sender too.
+  std::vector<EndId> rivals_of(EndId sender) const;
 
  private:
-  std::vector<EndId> rivals_of(EndId sender) const;
   Term pooled_notices(EndId sender, bool only_placed) const;
   Term seen(uint32_t source, Term given) const;
 

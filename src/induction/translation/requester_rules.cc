@@ -122,7 +122,8 @@ std::vector<Command> failed_requests(const Counters& counters, const Action& act
 
 }  // namespace
 
-// An earlier post only lets the fabric and the peer do more, and takes its place sooner.
+// An earlier post only lets the fabric and the peer do more, and takes its place sooner. But one that waits
+// for room can come to wait for ever later, when a rival takes the receive that an earlier notice needs.
 Alternatives post_rule(const Counters& counters, const Action& action) {
   const uint32_t number = counters.sites.site_of(action);
   const Site& site = counters.sites.all()[number];
@@ -148,8 +149,10 @@ Alternatives post_rule(const Counters& counters, const Action& action) {
   const auto is_shared = [&](uint32_t source) {
     return counters.survey.use_of(source).others_use(action.thread);
   };
+  const bool can_be_shut_out = !counters.program.queue_pair_of(action.picked).overflows &&
+                               counters.receives.rivals_of(action.picked).size() > 1;
   const bool moves =
-      entry.key.constant() && site.results == kNone &&
+      !can_be_shut_out && entry.key.constant() && site.results == kNone &&
       is_alone_in(counters, action,
                   {Code::kPost, Code::kHasRoom, Code::kClose, Code::kFailed, Code::kDrained}) &&
       !(site.has_sources() && std::ranges::any_of(site.locals, is_shared));
