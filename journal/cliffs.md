@@ -116,7 +116,7 @@ What is left is to compile fewer programs: make a bound a value that the code re
 
 ## Left
 
-- `stores` cannot pass 255. A consumer that stores its position for each of 256 slots, with no fence, leaves the job undecided.
+- `stores` now reaches 1,024, and `pull-credits` with 256 slots is proved in 7.6 s. Finding a store buffer endless costs more for that: 3.8 s in place of 1.4 for one small variant under `arm`.
 - An array of over 1,024 words, or a thread's array of over 64, is not followed word by word. We saw 1.4 times at most for the first.
 - `failover-ring` has, from about 400 slots, 1.3 times the states that the smaller sizes promise. That is what a fiftieth of the budget for dead values costs it, so the flow has probably given up its cursor.
 - A race that the scout misses still costs all marks, since an alarm does not name its array.

@@ -21,7 +21,7 @@ The [last look](cliffs.md#what-surrounds-the-search) had sorted a profile by sym
 | Walk LLVM's own form with a compiler of ours | Not built. It keeps the child, since LLVM cannot be refused memory. |
 | **A small form of our own, and one pass from it to x86-64** | Chosen. It is also what LLVM is given, for a search that proves large. |
 
-The pass keeps values in six registers within a block, and on the stack between blocks. It takes 2 to 12 ms. Short code is compiled in the process that searches, which saves the child and the second analysis.
+The pass keeps values in six registers within a block, and on the stack between blocks. Its first version took 2 to 12 ms. Short code is compiled in the process that searches, which saves the child and the second analysis.
 
 These are the µs of a state by levels, in two runs that took turns on a busy machine:
 
@@ -33,6 +33,30 @@ These are the µs of a state by levels, in two runs that took turns on a busy ma
 | `stripes-flush`, 12 slots | 2.9, 3.2 | 3.1, 3.2 | 3.3 |
 
 So LLVM's optimised code, which takes 0.5 to 1.8 s, is at most 1.3 times quicker. It pays only after some 6 s of searching, and is now asked for after 2. That is not changed, since the same flag steers the scheduler.
+
+## Against 0.6.0
+
+Processor seconds of `check` on one thread of a quiet machine, on protocols that were not profiled: the median of three runs in turn, with the worst. The later build is 36b14c7b, with all its other changes.
+
+| job | states | 0.6.0 | now | ratio |
+|---|---|---|---|---|
+| `gpu-inbox`, a bug | 25 | 0.34 (0.35) | 0.14 (0.15) | 0.41 |
+| `replica-chain`, a bug | 1,686 | 0.45 (0.45) | 0.15 (0.17) | 0.33 |
+| `gpu-inbox`, depth 1,024 | 6,996 | 1.68 (1.69) | 0.40 (0.41) | 0.24 |
+| `locked-ring`, a bug, depth 512 | 7,932 | 1.21 (1.35) | 0.21 (0.21) | 0.17 |
+| `mirrored-log` | 8,868 | 1.43 (1.57) | 0.62 (0.88) | 0.43 |
+| `gpu-inbox`, 6 slots | 20,355 | 0.82 (0.97) | 0.57 (0.63) | 0.70 |
+| `replica-chain`, depth 256 | 28,849 | 1.36 (1.44) | 0.61 (0.61) | 0.45 |
+| `locked-ring`, depth 512 | 39,895 | 1.88 (2.17) | 0.69 (0.78) | 0.37 |
+| `gpu-inbox`, 8 slots | 84,118 | 2.18 (2.39) | 1.61 (1.64) | 0.74 |
+| the same, longer | 118,454 | 2.57 (2.58) | 1.81 (1.88) | 0.70 |
+| `locked-ring` | 207,031 | 2.46 (2.75) | 1.84 (1.91) | 0.75 |
+| `replica-chain`, 6 slots | 264,414 | 2.73 (2.74) | 2.12 (2.20) | 0.78 |
+| `replica-chain`, 8 slots | 450,869 | 3.04 (3.19) | 2.56 (2.82) | 0.84 |
+| `claimed-tasks` | 705,486 | 3.16 (3.20) | 2.74 (2.91) | 0.87 |
+| `replica-chain`, 10 slots, depth 256 | 1,248,003 | 11.1 (11.7) | 7.6 (7.7) | 0.69 |
+
+So middling jobs still miss half the time. Of the night's other 93 jobs under 100,000 states, three took over 2 s of a busy core, and the slowest 2.5. Before, 12 of 47 did, and the slowest took 5.2. Those are single runs.
 
 ## What went wrong
 
