@@ -45,6 +45,7 @@ A campaign of 100 faults on five workers, three at a time, broke no promise. It 
 - The gap was first counted from cut to cut. A hold that was longer than the gap then left the search no time at all.
 - The audit failed in 1 of about 2,200 storms: the image with the initial state was missing, and the leader that would file it again was still surveying.
 - The storms cut the power before most first checkpoints, so one planted removal needed 109 seeds. They now mostly wait for one.
+- One storm in about 1,400 never ended. A leader with no cells was replaced, and its initial state arrived afterwards. Nobody had named it to the new leader, so it was not fenced off, and that link never seemed empty. Members now tell of each sender that was not in their stock.
 - A new leader that had no part in the search began a new epoch, and so threw away a lone worker's drained search. The old leader now goes on until it has let the new one in.
 
 ## Left

@@ -103,9 +103,10 @@ std::vector<LanesOptions> stormy_lanes() {
 
 // The first three meet a loss while a gift is on its way, as some planted bugs need. In the fourth, a new
 // leader has nobody to fence off. In the fifth, a newcomer that only the old leader knew of answers late.
-// In the last, a member saves late at a cut that is then restored.
+// In the sixth, a member saves late at a cut that is then restored. In the last, an old leader with no cells
+// sends the initial state after the takeover.
 std::vector<uint64_t> storm_seeds() {
-  std::vector<uint64_t> seeds{296, 677, 1058, 1223, 3477, kSavingSeeds + 120};
+  std::vector<uint64_t> seeds{296, 677, 1058, 1223, 3477, kSavingSeeds + 120, kSavingSeeds + 699};
   for (uint64_t seed = 1; seed <= chaos_seeds(60); ++seed)
     seeds.insert(seeds.end(), {seed, kSavingSeeds + seed});
   return seeds;

@@ -173,6 +173,7 @@ struct Report {
   std::vector<Surveyed> surveyed;
   std::optional<Statement> statement;
   std::optional<Stock> stock;
+  std::vector<MemberId> met;  // Those who have sent it anything, and were not in its last Stock.
   std::optional<std::vector<Label>> labels;  // Of all its images.
   uint64_t settled_cut = 0;                  // With those: its image of this is synced, or will never be.
   std::optional<Inventory> inventory;

@@ -140,6 +140,7 @@ class Leader {
   void regroup();
   void dismiss(MemberId member);
   void fence(std::vector<MemberId> lost);
+  void meet(const std::vector<MemberId>& members);
   bool take_stock(MemberId from, const Report& report);
   void end_takeover();
   void survey();

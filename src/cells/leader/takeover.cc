@@ -21,12 +21,26 @@ void Leader::take_over(search::Links& links) {
   begun_us_ = setup_.now_us();
 }
 
+// A member with no cells may have been known only to the old leader, and yet have had states to send.
+void Leader::meet(const std::vector<MemberId>& members) {
+  for (const MemberId member : members) {
+    if (course_ == Course::kTakingStock) {
+      involved_.insert(member);
+    } else if (!hands_.contains(member) && !lost_.contains(member)) {
+      dismiss(member);
+      fence({member});
+    }
+  }
+}
+
 // False if the report is to be ignored, like one to an earlier leader on this worker.
 bool Leader::take_stock(MemberId from, const Report& report) {
   Hand& hand = hands_.at(from);
-  if (!takeover_ || hand.has_told_stock) return true;
+  if (!takeover_) return true;
+  if (hand.has_told_stock) return meet(report.met), true;
   if (!report.stock || report.stock->term != takeover_->term) return false;
   hand.has_told_stock = true;
+  meet(report.met);
   const Stock& stock = *report.stock;
   if (stock.deals == 0) return true;
   if (course_ != Course::kTakingStock) {

@@ -80,6 +80,7 @@ bool Owner::obey(const Takeover& takeover) {
   stock.lap = lap_;
   porter_.repeat_inventory();
   stock.involved.assign(involved.begin(), involved.end());
+  involved_ = std::move(involved);
   if (has_started()) tell_own_leaves();
   tell_labels();
   return true;
@@ -284,6 +285,10 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
   Parcel parcel{};
   reader(parcel);
   post_.count_arrival(from);
+  if (!involved_.empty() && involved_.insert(from.id).second) {
+    next_.met.push_back(from.id);
+    has_news_ = true;
+  }
   if (parcel == Parcel::kNoMore) {
     ++next_.answers;
     has_news_ = true;

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -132,6 +133,7 @@ class Owner {
 
   Report next_;  // Some parts are filled in as they happen.
   std::vector<Move> untold_;
+  std::set<MemberId> involved_;  // As told to a leader that has taken over, if any.
   Report told_;
   uint64_t told_us_ = 0;
   uint64_t members_ = 1;  // About so many report to the leader.
