@@ -21,4 +21,4 @@ add_executable(ringcheck-llvm19 EXCLUDE_FROM_ALL $<TARGET_OBJECTS:ringcheck> ${j
 add_dependencies(ringcheck-llvm19 ringcheck)
 set_target_properties(ringcheck-llvm19 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(ringcheck-llvm19 SYSTEM PRIVATE /usr/lib/llvm-19/include)
-target_link_libraries(ringcheck-llvm19 PRIVATE -Wl,--as-needed LLVM-19 rc_coordinator rc_worker)
+target_link_libraries(ringcheck-llvm19 PRIVATE -Wl,--as-needed LLVM-19 rc_conform rc_coordinator rc_worker)

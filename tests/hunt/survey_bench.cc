@@ -16,7 +16,7 @@ int main(int count, char** words) {
     defines[define.substr(0, define.find('='))] = define.substr(define.find('=') + 1);
   const Program program = build_program(load_variant(arguments[0], defines));
   const Survey survey = is_worth_a_survey(program) ? survey_sizes(program) : Survey();
-  nlohmann::json json = survey_json(survey);
+  nlohmann::json json = survey_json(survey, false);
   json["work_per_state"] = survey.work_per_state;
   json["seconds"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   fmt::print("{}\n", json.dump());

@@ -25,7 +25,7 @@ JobPlan plan_of_file(const std::string& file, const std::map<std::string, std::s
   return {std::make_shared<const Program>(build_program(variant)), options};
 }
 
-SearchOutcome searched(const JobPlan& plan, uint32_t threads = 1) {
+SearchOutcome outcome_on_threads(const JobPlan& plan, uint32_t threads = 1) {
   return search_on_threads(compile(*plan.due().program, plan.due().compile),
                            {.threads = threads, .limits = plan.due().limits});
 }
@@ -39,7 +39,7 @@ JobPlan plan_after(const JobPlan& plan, const SearchOutcome& outcome) {
 }
 
 JobPlan up_to_proof(JobPlan plan) {
-  while (!plan.due().is_proof()) plan = plan_after(plan, searched(plan));
+  while (!plan.due().is_proof()) plan = plan_after(plan, outcome_on_threads(plan));
   return plan;
 }
 
@@ -128,7 +128,7 @@ TEST(Alarms, ALateWaitCostsNoSearchInOrder) {
     JobPlan plan = up_to_proof({program, small_opening()});
     for (int proofs = 1;; ++proofs) {
       EXPECT_TRUE(plan.due().limits.any_order);
-      const JobPlan::Step step = plan.next(searched(plan, threads), Errands());
+      const JobPlan::Step step = plan.next(outcome_on_threads(plan, threads), Errands());
       if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
         EXPECT_TRUE(verdict->is(Verdict::kSafe));
         EXPECT_GT(proofs, 2);
@@ -162,7 +162,7 @@ TEST(Alarms, ATrueOneHasATraceBeforeLevelsBegin) {
     JobPlan plan = up_to_proof(plan_of_file(file, {{"BUG", bug}}, options));
     std::optional<JobVerdict> early;
     while (plan.due().is_proof()) {
-      const NextSearch next = next_after(plan, searched(plan));
+      const NextSearch next = next_after(plan, outcome_on_threads(plan));
       early = next.early;
       plan = plan.after(next);
     }

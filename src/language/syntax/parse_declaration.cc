@@ -32,9 +32,7 @@ std::vector<Declaration> Parser::file() {
 }
 
 Declaration Parser::declaration() {
-  if (peek().kind != Token::kWord) {
-    expected("a declaration");
-  }
+  if (peek().kind != Token::kWord) expected("a declaration");
   const Token& keyword = take();
   const auto found = std::ranges::find(keywords(), keyword.text);
   if (found == keywords().end()) {
@@ -95,6 +93,9 @@ Declaration Parser::declaration() {
     case Declaration::kCover:
       result.name = string();
       expect(":");
+      [[fallthrough]];
+    case Declaration::kInvariant:
+    case Declaration::kFinal:
       result.value = expression();
       break;
     case Declaration::kReceives:
@@ -115,10 +116,6 @@ Declaration Parser::declaration() {
       break;
     case Declaration::kFairFinish:
       expect("finish");
-      break;
-    case Declaration::kInvariant:
-    case Declaration::kFinal:
-      result.value = expression();
       break;
   }
   expect(";");
