@@ -17,6 +17,8 @@ Only the last was built; the others failed on paper. It has a second gain: code 
 
 What is a counter is a guess from the stores: what counts up, or gets a counter or a loop's count. A type that gets a difference or counts down is none, since programs keep lengths in `uint32_t` too. A wrong guess one way misses a bug, as before. The other way it turns a `safe` into an `incomplete`, never into a violation.
 
+A reader found two false accusations: a counter of 62 bits, which stands for one that never wraps, and an `assert(taken < tail)` in a sound ring. So the widths end at 40 bits, and assertions are left as they are.
+
 Not tried near the wrap: a wrap that is written only with `%` on plain ranges, a test against a constant such as `seq == 0`, properties, lengths of `any`, and under `cpu = arm` a sum that is split over temporaries.
 
 ## 16 bits

@@ -74,10 +74,17 @@ def test_it_is_told_at_once_and_in_the_result(tmp_path):
     {"room": "var used: mod WRAP; var room: mod WRAP = SLOTS;"
              "loop { used = sent - head; if (used < room) { break; } }"},
     {"room": SOUND["room"] + " assert(sent < MESSAGES && sent == n);"},
+    {"room": SOUND["room"] + " assert(n <= sent && head <= sent && head < n + 1);"},
 ])
 def test_code_that_survives_a_wrap_is_safe_wherever_it_comes(tmp_path, changes):
     for flags in [], ["-Dfabric.wrap=1"], ["-Dfabric.wrap=3"]:
         run("check", ring(tmp_path, **changes), *flags, status=0)
+
+
+def test_a_counter_of_62_bits_never_wraps(tmp_path):
+    file = ring(tmp_path, ready="tail > taken")
+    file.write_text(file.read_text().replace("1 << 32", "1 << 62"))
+    run("check", file, status=0)
 
 
 def test_the_wrap_is_a_small_number(tmp_path):

@@ -23,7 +23,12 @@
 namespace ringcheck::language {
 namespace {
 
-bool is_wide(const Type& type) { return type.wraps && type.high >= kLeastWideModulus - 1; }
+// A wider counter stands for one that never wraps.
+constexpr int64_t kMostWrappingModulus = int64_t{1} << 40U;
+
+bool is_wide(const Type& type) {
+  return type.wraps && type.high >= kLeastWideModulus - 1 && type.high < kMostWrappingModulus;
+}
 
 // A sum, by its terms.
 struct WrapTerms {
@@ -54,8 +59,9 @@ class NearWrap {
            std::exchange(found, counters_.size() + notifies_) != counters_.size() + notifies_;)
         for_each_instruction([&](Instruction& at) { note_stores(at); });
     }
-    for_each_instruction(
-        [&](Instruction& at) { for_each_operand(at, [&](ExprId& id) { id = rewritten(id); }); });
+    for_each_instruction([&](Instruction& at) {
+      if (!is_in_assertion(at)) for_each_operand(at, [&](ExprId& id) { id = rewritten(id); });
+    });
   }
 
  private:
@@ -64,6 +70,14 @@ class NearWrap {
       thread_ = &thread;
       std::ranges::for_each(thread.code, visit);
     }
+  }
+
+  // An assertion, like a property, is the model's own bookkeeping. Its short circuits are steps on its line.
+  bool is_in_assertion(const Instruction& at) const {
+    return std::ranges::any_of(thread_->code, [&](const Instruction& assertion) {
+      return assertion.code == Code::kAssert && assertion.where <= at.where &&
+             assertion.where.file == at.where.file && assertion.where.line == at.where.line;
+    });
   }
 
   const Expr& expr(ExprId id) const { return program_.exprs[id]; }
