@@ -28,6 +28,7 @@ Each row has only that change, but for those with a plus.
 | + all | 109 | 91 | 9.0 | 9.1 |
 
 In time, the first column went from 1,870 µs to 80. Samples differ from row to row, since a state that passes its budget has other successors.
+Whole jobs at small sizes gain less, with equal states and transitions: the first with 6 slots went from 26 s to 13, and the last with 10 slots from 39 to 31, in single runs that include [quick code](quick-code.md).
 Looking for an awaited event cost more than it saved in the second column, so it is now done only where some time-out is unheeded or some packets can vanish.
 
 **The change that needs no argument gained most.** Any order of a thread's places is a sound rank. We built the argued rules first, on the guess that threads which wait were the cause, and they barely moved the first two columns.
