@@ -67,7 +67,18 @@ That fits a lap that ended with 13% of the job in its base. A 16th is still dear
 
 All are single runs, and the digests of the first two agree. In the third, the group held 3 to 16 GB in every lap, so memory is flat. A range there was one value of half a second, and a member asks for the next only once it is idle.
 
-**Stretches stay, for proofs of over 512 messages.** Cells keep 87% of their speed on 128 workers, which is short of the 90% asked for. Stretches also do four things that their fault tests demand:
+On a quiet machine, `check` ran on 8 threads at 339d9703, and alternately with `most_cell_progress` at its largest. These are seconds from start to verdict in three runs each, with equal digests. Cells were tuned on none of the first three.
+
+| job | states | stretches | cells | medians |
+|---|---|---|---|---|
+| `replica-chain`, 6 slots, 1,000 messages | 8.2e7 | 57.9, 60.2, 71.0 | 32.8, 34.4, 35.2 | 0.57 |
+| `gpu-inbox`, 6 slots, 12,000 messages | 2.3e7 | 11.8, 12.0, 12.3 | 12.2, 12.7, 13.5 | 1.06 |
+| `srd-reorder`, 2,000 messages | 1.6e7 | 17.6, 17.8, 19.1 | 19.8, 20.4, 21.9 | 1.15 |
+| `faa-revoke`, 41,000 messages | 3.7e7 | 18.7, 19.1, 20.4 | 21.0, 22.1, 23.2 | 1.16 |
+
+The last three were not profiled. The first shows what the switch costs: that job still goes by stretches.
+
+**Stretches stay, for proofs of over 512 messages.** Cells miss the 10% asked for on two of these four, and on 128 workers. Stretches also do four things that their fault tests demand:
 
 - They deal a silent owner's stretch again without the scheduler.
 - They ask for fewer members when seeds are poor. Cells fall back on gifts, and their group never shrinks.
@@ -86,7 +97,7 @@ All are single runs, and the digests of the first two agree. In the third, the g
 ## The hot path
 
 In a profile of `shared-inbox` on 5 threads, the engine had about 28% of the samples: encoding 7.0, hashing 5.7, probing 3.8, decoding 3.3, copying 2.8 and first touches of pages 2.7. The rest is the model's steps.
-988d2302 splits a large cell into at least eight parts, in place of four, and encodes whole groups of words without the loop over halves. Eight parts made small members run out of room, so small cells keep four.
+988d2302 splits a large cell into at least eight parts, in place of four, and encodes whole groups of words without the loop over halves. Encoding then had 3.3% of the same profile, for the two changes together. Eight parts made small members run out of room, so small cells keep four.
 
 Not done: a split is still one call of up to a second, and the survey with fewer forks was not tried. It would give each band to fewer members, who would then work far apart, against the line.
 
@@ -100,4 +111,5 @@ One removal is caught by no test and is not in that file: a member that is idle 
 - Deal a member its next range before it is idle, and tell the owner of the one before at once. Then give ranges the four things above, and delete stretches.
 - A gift's receiver holds the done states twice, in its log and as a copy. They could share pages.
 - Logs are most of a worker's room. Compressing pages as they go to disk is untried.
+- Each lap is surveyed, even if the last one surveyed for longer than it searched. With both members slowed, storm 672 of surveyed laps so passes the test's simulated minute.
 - After one shortage, every later lap is tight, even if the group has grown.
