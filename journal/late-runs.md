@@ -57,3 +57,6 @@ An accept before the error and one after it leave the same set, so no pull chang
 
 `scripts/compare --late-runs` aims at these rules. Two of its first 288 variants showed that a new rule for dead values depended on the order of the ends, so that the engines counted differently. It now has a pass of its own.
 One of the next 900 showed that the rule missed an abandoned end behind a doorbell, whose error another rule forgets. Neither changed a verdict.
+
+Since then the engines agree on 600 such variants against literal steps and 1,500 as proofs, and on 160 each of `--giving-up`, `--pieces`, `--rails`, `--leftovers` and `--crashes`. A search without the new rules found 314 violations in 600 more, with assertions added, and each is still one.
+120 traces that 0.6.0 made of its litmus tests with deaths, regions or fresh resets still replay. A second reader (a model) read the rules for deaths, results and orphans, tried 80 variants of its own, and found nothing. Nobody else has read the rule for an old connection's atomic.
