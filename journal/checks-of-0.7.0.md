@@ -15,6 +15,7 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 | Smaller sizes | A machine that is short of memory skips them, so `incomplete` can depend on the machine. Open. | Reading. |
 | The table of the plan, widths of queues, dead values of long arrays, [every length](every-length-and-every-wrap.md) | No wrong answer. | Reading, and about 120 variants. |
 | [Runs that outlast an error](late-runs.md) | No wrong answer. Each use of an end's error in the compiler was checked for whether it means a responder's. | Reading, and 80 variants of the reader's own against literal steps. |
+| [Awaited events](awaited-events.md), tries that cannot succeed, and [quick code](quick-code.md) | No wrong answer. The reader took the test for a heeded peer to be needless, which a litmus file refutes. **A miscompile** of a comparison with two uses had been mended before. | Reading, and 1,400 variants of the reader's own. The night met the miscompile. |
 | The scouts and the weighing of marks, and the pilot | No wrong answer. A proof cuts the trust that it is handed down to what is sound in its own model, a state with too many marks raises an alarm, and the marker's steps reach the point that voids a narrow search. The pilot only raises bounds, and none that a thread can see. | Reading only. |
 
 **What we learnt.** One reader is too few for an argument about where a proof stops: the first checked that ranks cannot rise for ever, and not that the proof stores the state at which a walk ends.

@@ -5,12 +5,11 @@
 // An action *awaits* an event if it has a step once that has happened, whatever else does, and each step that
 // it then can have makes headway:
 //
-// - A load awaits the last pending write of its word, if all are plain, come in one order from one source,
-// and
-//   the last gives another view than the word has now. Each pulled step with a history must make headway.
-// - `has_notice` and `recv` await the next notice, and `has_completion` and `poll` the next completion, if
-// they
-//   are not ready now. A deferred poll awaits nothing, since a proof does not take it.
+// - A load awaits the last pending write of its word, if all are plain, come in one order from one
+//   source, and the last gives another view than the word has now. Each pulled step with a history must
+//   make headway.
+// - `has_notice` and `recv` await the next notice, and `has_completion` and `poll` the next completion,
+//   if they are not ready now. A deferred poll awaits nothing, since a proof does not take it.
 // - A thread that waits at an eager step awaits the event that wakes it. No rest has that event at all.
 //
 // Let the event have a history, and belong to an end that is not in error. No other event can then keep it
