@@ -106,6 +106,7 @@ void void_old_reports(const ReportOptions& options) {
     check_writable(path);
     if (path != "-" && std::filesystem::is_regular_file(path)) write_output_file(path, make(night));
   }
+  void_signoff_pages(options.signoff);
 }
 
 std::string newest_run(Client& client, const NightScope& scope) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -17,6 +18,7 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr size_t kMostStemBytes = 200;
+constexpr size_t kHeadBytes = 512;  // Of a page, with its title.
 
 // Any user may have chosen the file's name.
 std::string page_name(const std::string& file, std::set<std::string>& taken) {
@@ -36,6 +38,17 @@ void make_signoff_folder(const std::string& folder) {
   if (error)
     throw InputError(fmt::format("error: --signoff needs a folder at {}: {}", folder, error.message()));
   check_writable(std::filesystem::path(folder) / "page.html");
+}
+
+void void_signoff_pages(const std::string& folder) {
+  std::error_code missing;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, missing)) {
+    if (entry.path().extension() != ".html" || !entry.is_regular_file(missing)) continue;
+    std::string head(kHeadBytes, '\0');
+    std::ifstream(entry.path()).read(head.data(), kHeadBytes);
+    if (head.find("<title>Sign-off: ") != std::string::npos)
+      write_output_file(entry.path(), signoff_html({}, entry.path().stem(), {}, {}));
+  }
 }
 
 void write_signoff_pages(Client& client, const Night& night, Jobs jobs, const std::string& folder) {

@@ -140,6 +140,8 @@ std::string collision_text(const std::vector<Entry>& entries) {
 // What keeps the rows from being the whole story.
 Texts doubts_of(const Night& night, size_t texts) {
   Texts doubts;
+  if (night.rows.empty())
+    doubts.emplace_back("The last run failed, is still running, or lacks this protocol.");
   if (texts > 1) doubts.push_back(fmt::format("These jobs checked {} different texts.", texts));
   for (const NightRow& row : night.rows) {
     if (row.file.empty()) doubts.push_back(fmt::format("This lacks {}: {}.", row.label, row.problem));

@@ -84,6 +84,16 @@ def test_so_do_two_texts(sign_off, cluster, browser, tmp_path):
     assert not is_green and "These jobs checked 2 different texts." in text
 
 
+def test_no_old_page_stands_for_a_run_that_failed(sign_off, cluster, browser, tmp_path):
+    sign_off({"file": RING}, status=0)
+    (tmp_path / "pages/notes.html").write_text("kept")
+    (tmp_path / "m.json").write_text("{")
+    run("nightly", tmp_path / "m.json", "--signoff", tmp_path / "pages", cluster, status=2)
+    is_green, text = read(browser, tmp_path / "pages/fetch-add-tail.html")
+    assert not is_green and "The last run failed" in text
+    assert (tmp_path / "pages/notes.html").read_text() == "kept"
+
+
 def test_names_and_messages_stay_text(sign_off, browser, tmp_path):
     (tmp_path / "b").mkdir()
     for name in (MARKUP_NAME, f"b/{MARKUP_NAME}"):
