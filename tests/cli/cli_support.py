@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -70,3 +71,13 @@ def run_json(*arguments, status, cwd=None):
 
 def one_line(text):
     return " ".join(text.split())
+
+
+def cluster_option(folder, port):
+    """For a fixture: the option that names a cluster of two workers."""
+    try:
+        run("up", "--workers", 2, "--dir", folder, "--port", port, status=0)
+        yield f"--cluster={folder / 'cluster.json'}"
+    finally:
+        run("down", "--dir", folder, status=0)
+        shutil.rmtree(folder)

@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 
 import pytest
 from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, RESULT_KEYS, ROOT,
-                         WEAK_SAFE, one_line, run, run_json)
+                         WEAK_SAFE, cluster_option, one_line, run, run_json)
 
 PORT = 27100
 TOO_WIDE = """fabric { } host h { mem m[16384]: 0..1 << 40; }
@@ -14,13 +14,7 @@ process p on h { var v[16384]: 0..1 << 40; for (i in 0..16383) { v[i] = m[i]; m[
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("cluster")
-    try:
-        run("up", "--workers", 2, "--dir", folder, "--port", PORT, status=0)
-        yield f"--cluster={folder / 'cluster.json'}"
-    finally:
-        run("down", "--dir", folder, status=0)
-        shutil.rmtree(folder)
+    yield from cluster_option(tmp_path_factory.mktemp("cluster"), PORT)
 
 
 def test_waiting_for_json_names_the_jobs_on_one_line(cluster):

@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from cli_support import LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, run, run_json
+from cli_support import LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, cluster_option, run, run_json
 from selenium.webdriver.common.by import By
 
 PORT = 22500
@@ -15,13 +15,7 @@ OLD_BUG = {"file": RING, "params": {"BUG": "BLIND_RETRY"}, "expect": "violation"
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("cluster")
-    try:
-        run("up", "--workers", 2, "--dir", folder, "--port", PORT, status=0)
-        yield f"--cluster={folder / 'cluster.json'}"
-    finally:
-        run("down", "--dir", folder, status=0)
-        shutil.rmtree(folder)
+    yield from cluster_option(tmp_path_factory.mktemp("cluster"), PORT)
 
 
 @pytest.fixture
