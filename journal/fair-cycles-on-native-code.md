@@ -25,6 +25,8 @@ If no cycle with a move lacks the goal, a starving run has a last move, and then
 | variant | 0.6.0 | now | decided by |
 |---|---|---|---|
 | the ring | no verdict | 28,037 states, 2 s for the whole job | moves |
+| the same with two I/Os in flight | | 9,896,101 states, 63 s | moves |
+| the ring beside a thread that spins | | 19,554,062 states, 50 s | duties |
 | port failover, one message, with `fair finish` | could not be asked | 4,048 states, 3 s | moves |
 | the same, three messages | | 16,581 states, 3 s | moves |
 | one message, a fair goal and an idle service that spins | no verdict in 2.8 GiB | 466,009 states, 5 s | duties |
@@ -45,9 +47,10 @@ A native cycle leaves out the tries that change nothing, so it does not replay a
 |---|---|---|
 | keep all arcs | about 75, counted | |
 | depth first, with no arcs | 16, counted | No batches, long cycles, and a large strongly connected set needs its states on the stack. Not built. |
-| regions | about 28, measured on the ring with a spinning thread | |
+| regions | about 20 in memory, measured on the ring with a spinning thread | |
 
-A region's arcs are dropped once it is judged, and fingerprints are the shard's tables, with their overflow. That is about 18 times the states of 0.6.0 in the same memory, against a target of 100.
+A region's arcs are dropped once it is judged, and fingerprints are the shard's tables, with their overflow. With `--memory 512M` and a disk, that ring's 19.6 million states fit. 0.6.0 ran out there after 29 s, which its rate puts at 800,000 states. With 256M the search ends at 7.6 million.
+So it is about 25 times the states in the same memory, against a target of 100.
 The largest region stands in the way: its index and arcs stay in memory. A depth-first pass inside a region, or arcs on disk, would come next. Each goal is a pass of its own.
 
 ## Checks
@@ -55,6 +58,10 @@ The largest region stands in the way: its index and arcs stay in memory. A depth
 `compare_cycles --native` holds both searches against the reference checker with no reduction. Its variants contend for queues, locks and leases, or are those of 21 other generators made endless.
 Of 15,600 seeds, 10,780 were small enough: 4,110 starve, the proof by moves settled 3,349, and none disagreed. Each trace was replayed. In 109 (1%) a native cycle was not fair in literal steps, and the reference checker had to search it all.
 The four that I read had an `any` before an `assume` beside a lease, `quiet()` in an arm for the lease, or a hang. A first run had 13%, nearly all from variants whose first step was a violation.
+A second reader's own 3,308 variants agreed too.
+
+I planted six bugs by hand, and gave each 130 s of seeds from 1. Seeds 3, 616, 972 and 2,080 caught four. No seed needed a changed word to pay for old values, so that has a variant of its own now.
+Nor did any need a reset to do its ends' duties, and I could not write one that does. The rule stays, since it only errs towards fairness. So the random variants say little of `arm` and of endless resets.
 
 ## Left
 

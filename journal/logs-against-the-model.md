@@ -36,6 +36,7 @@ Optimising the 500 arms of that model takes 10 s, more than the whole search. I 
 ## Checks
 
 The log of any run of literal steps must conform. That held for 4,000 seeds of nine generators, leaving out those with no event or with a violation, and none conformed with an id that no request has.
+A second reader still found a false `differs`: I had raised the default bounds and forgotten late receives, which the random runs lack too. A misspelt key also matched anything in silence. Both have tests.
 
 ## Left
 

@@ -42,10 +42,11 @@ TEST(NativeCycles, AgreeWithLiteralStepsOnRandomVariants) {
 TEST(NativeCycles, KnowEachDutyAndDebtWithoutTheReferenceChecker) {
   for (const Variant& variant :
        {starved_file("remote-lock"), starved_file("remote-lock", {{"BARGE", "true"}}),
-        starved_file("arm-sees-in-the-end"), starved_file("arms"), starved_file("atomic-block"),
-        starved_file("timer"), starved_file("timer-holder-gets-its-turn"),
-        starved_file("timer-holder-counts-on-no-optional-arm"), starved_file("watcher-of-a-pipeline"),
-        starved_file("nothing-is-passed-for-ever"), starved_file("goal-ends-with-its-exemption"),
+        starved_file("arm-sees-in-the-end"), starved_file("arm-always-loads-an-old-value"),
+        starved_file("arms"), starved_file("atomic-block"), starved_file("timer"),
+        starved_file("timer-holder-gets-its-turn"), starved_file("timer-holder-counts-on-no-optional-arm"),
+        starved_file("watcher-of-a-pipeline"), starved_file("nothing-is-passed-for-ever"),
+        starved_file("goal-ends-with-its-exemption"),
         starved_file("every-run-finishes", {{"PATIENCE", "0"}})}) {
     SCOPED_TRACE(variant.files[0].name);
     const NativeComparison result = compare_native_cycles(variant, 50'000);
