@@ -52,7 +52,12 @@ Ranges needed little. States for a range that nobody owns wait like those for a 
 | A lap was ended two bands above that line, so all 5e8 states became the base. | It ends only where less than a 16th of the work lies above. |
 | One band of four values had 40% of the job. | A first lap has at most two values in a band. |
 
-These were made together, so what each gains alone is not known. **The job has not been run again on 128 workers.**
+These were made together, so what each gains alone is not known.
+
+**It still does not end.** At ec958a79 it survived a machine killed at 1.2e9 states, and ran at 2.5e7 a second to 1.93e9. There three members ran out of room within 0.2 s, and it started again with no base.
+With one value in each band it then failed at 1,349,568,054 states. In the first run it had failed at exactly that count, as a lap ended. So the end of a lap is the weak point, and probably was at 1.93e9 too.
+
+The cause is not confirmed. A vault has a scratch file of its own, and the epoch's file keeps all the disk that it ever took, so pieces must fit in memory three times over. They may also be very uneven, since cells beyond the horizon are never given away.
 
 Before those changes, `stripes-flush` with 12 slots and 24 messages ended on 49 real workers, with 2.87e9 states in 103 GB. But its last 9% took 230 s. Its count stood still for about 25 s, fell by over 3e8, and took a minute to come back.
 That fits a lap that ended with 13% of the job in its base. A 16th is still dear, and no run has tuned it.
@@ -108,6 +113,7 @@ One removal is caught by no test and is not in that file: a member that is idle 
 
 ## Next
 
+- First, let a lap end on a full disk: give pieces the pages that retired logs have freed, and cut large pieces up among keepers. A test needs uneven pieces and a full disk.
 - Deal a member its next range before it is idle, and tell the owner of the one before at once. Then give ranges the four things above, and delete stretches.
 - A gift's receiver holds the done states twice, in its log and as a copy. They could share pages.
 - Logs are most of a worker's room. Compressing pages as they go to disk is untried.
