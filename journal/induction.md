@@ -128,7 +128,7 @@ One who had not written it went through every file against `docs/fabric.md`, and
 
 ## The second reading
 
-A second reader went through all the rules, but not `logic/term.cc`, `logic/solver.cc`, `saved_invariant.cc` or `mapping/`, and **found a wrong proof that the first reader and 39,000 random variants had passed**.
+A second reader went through all the rules and `logic/`, but not `saved_invariant.cc` or `mapping/`, and **found a wrong proof that the first reader and 39,000 random variants had passed**.
 A post was moved earlier, and its alarm with it. But under `when_full = wait`, a post can come to wait for ever only later, when a rival on a shared pool takes the receive that its end's earlier notice needs.
 Such a post is no longer moved. The second reader then went through each mover for an alarm that only a later state has, and found no other.
 No generator makes two senders on one pool with a full send queue often enough. A job would have caught this one only if its smaller sizes had the hang too.
