@@ -25,6 +25,10 @@ A long hunt before induction would spend ten minutes on a job that is proved in 
 
 Two toy variants with an `any` over thousands of values showed the worst case. Their first copy was too large, the guess was up to 1.7e13 states, and they hunted for minutes before a short proof. So a guess from no whole copy now earns no long hunt, and a run counts as at least 4 ms.
 
+## What it finds
+
+`bench/find-bugs` gave each job one core and 15 s, once, on a busy machine (ec958a79). It found 22 of the 24 bugs at full size, the slowest in 12.4 s, and the other two at smaller sizes. None of the 19 twins was accused. That is one fewer than [before](smaller-sizes.md), on a quiet machine: the seeds have changed, and the two were not compared under one load. The two that it missed, `replay-reuse` and `lost-wakeup`, took a cluster of 32 workers on three cores 14 and 13 s.
+
 ## Memory
 
 A survey that lacks memory now fails as a compile does: a larger worker gets it, or the job ends with `no_room`. Before, the job went on without its estimate, and could end at `max_states` on one machine and with a violation on another.
