@@ -164,6 +164,11 @@ It also showed two faults of my own.
 Doubling gave `stripes-flush` 12 receives where the pilot would have given 18, and the next wait came only after 2e8 states. The pilot now makes that first step. I had first blamed the pilot's small budget, but 16 times its work changed one figure of eight, by one.
 And my steeper forecast let a swing take 52 of a group's 60 members, whose hand-over stopped it for 17 s. A grown group now keeps its members for 200 s.
 
+## At the second landing
+
+The questions for 128 machines: without the one job that cannot end, how long does the eighth take, and what is its tail? What do the loss of two machines and of the scheduler add? What does the limit on the shorter trace gain?
+The question for 1,000: do cells and the scheduler keep that many workers searching through the whole night, and does a calm night lose a worker? No proof by cells has had more than 128.
+
 ## What stands in the way
 
 The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.
