@@ -58,6 +58,8 @@ The plan may not depend on timing, and timing decides which alarm comes first.
 
 Wrong guesses: I first doubled a whole declaration in a part too, which listed other parts' queues as raised. And a find of random runs that does not stand had to become no event at all, or it would race with the waits.
 One case is not exact: a step that has waited at one bound could go on to fill another that the unbounded graph never fills. That could change a digest between runs, and no verdict. I have not seen it.
+A reader named two more, neither shown. A small `stores` compiles to other code, so its first step can change what other queues need. And a trace that runs show during the tries was met under room that timing chose; the job falls back on it if its later trace is deeper and not minimal.
+With an opening of three states, 643 litmus tests and examples and 1,795 random variants gave the same result on one thread and on three. 71 of them met a wait in no order.
 
 A variant of mine fills its store buffer in one run of a million, and so escapes the pilot. It now takes only proofs in no order.
 

@@ -169,12 +169,64 @@ And my steeper forecast let a swing take 52 of a group's 60 members, whose hand-
 The questions for 128 machines: without the one job that cannot end, how long does the eighth take, and what is its tail? What do the loss of two machines and of the scheduler add? What does the limit on the shorter trace gain?
 The question for 1,000: do cells and the scheduler keep that many workers searching through the whole night, and does a calm night lose a worker? No proof by cells has had more than 128.
 
+The three runs on 128 workers are of ec958a79, on one set of machines, once each. "37 jobs" leaves out `replica-chain` at depth 256, and so is a kinder night than the eighth.
+Under faults, two machines of 16 were cut off at 100 s and stayed so, and the scheduler was killed 2 s later.
+
+| | the eighth | 37 jobs | 37 jobs, under faults |
+|---|---|---|---|
+| Time | **Stopped at 481 s**, with 3 left | **224 s** | **259 s**: 1.16 times |
+| States, and µs for each | 3.93e9, **15.7** | 4.11e9, **7.0** | 4.11e9, 8.1 |
+| The limit | 5.8 s | 6.1 s | 6.1 s |
+| Jobs ended: half, 90% | 8 s, 424 s | 7 s, 195 s | 6 s, 211 s |
+| Workers finished | none | all at once: no tail | likewise |
+| Small jobs: half, 99% | 0.76 s, 4.8 s | 0.79 s, 3.7 s | 0.68 s, 4.7 s |
+| Searching, waiting, forming, moving, idle | 78, 12, 2.2, 1.4, 2.1% | 68, 10, 5.7, 3.6, 3.4% | 64, 14, 3.8, 3.1, 7.3% |
+| The kernel: user, system, idle, taken by the host | 78, 5, 12, 5% | 72, 9, 11, 8% | 71, 9, 15, 5%, on seven machines |
+| Answers | None of 517 was wrong. | None of 260 was wrong. | None of 295 was. Each count, digest and trace is the calm run's. |
+
+The last job of the 37 was `faa-revoke`, with 125 workers at the end: its forecast had been too low. A sixth of the small jobs took over 2 s.
+In the eighth `replica-chain` had 60% of the time, for 1.5e8 states. The other two that were left had three workers each, since it seemed so much larger.
+
+**The limit on the shorter trace, by itself.** `duplex-credits` at depth 256 ends at 7.6e6 states, for 1,350 worker-seconds. It had taken 11,200 for 4.6e7 without ending, so 1e8 would have been about 24,000: nearly the whole of the 37 jobs. With 8 slots it takes 590 in place of 750, and is no longer `minimal`.
+
+**The forecast on the cluster** was within three times of the searching that was left for 2 of 7 large proofs at 2 to 5% of their states, for all 7 at about 12%, and for 6 at half.
+
+**The first 40 s are wasteful.** A proof with under 100 s of searching may be shrunk freely, and hand-overs add nothing to that count. So one job handed over six times in 20 s, and the largest had 1e7 states after 45 s. The count should be of the time that it has held workers, with a least gap between changes. That is not done.
+
+## The whole night on 1,000 workers
+
+This is one run of bb6574e2, on 125 machines of 8 cores, with the coordinators on another.
+
+| | |
+|---|---|
+| Time | **Stopped at 420 s**, with 28 of 300 jobs left and 2.21e10 states: **19.0 µs** each. The 272 that ended took 8.5, and the largest had 9.3e8 states. |
+| The limit | 4.2 s |
+| Jobs ended | half at 6 s, and 90% at 385 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 419: half within 0.70 s, and 99% within 3.3 s |
+| By activity | searching 69%, waiting 16%, forming 6.6%, moving 1.8%, host 1.8%, idle 1.7%, exchanging 1.3%, saving 1.1% |
+| By search | proofs 97.5%, shorter traces 2.1%, openings 0.2% |
+| The kernel | user 70%, idle 17%, system 7.2%, taken by the host 5.0% |
+| Answers | Each job that ended has its expected verdict. All 263 traces replayed, and no count disagreed with another. **101 counts over 1e6 are unconfirmed**, and the judge fails them: no other run has those jobs, and I recounted only up to 1e6. |
+
+| the largest | share | states so far | workers at most | µs a state | searching, waiting, forming |
+|---|---|---|---|---|---|
+| `replica-chain`, 34 slots, depth 256 | 32% | 3.0e8 | 519 | 435 | 72, 26, 0% |
+| `failback-arm`, 54 slots, 162 messages | 28% | 1.7e9 | 294 | 68 | 70, 10, 15% |
+| `rsocket-credits`, 66 bytes | 6% | 5.1e9 | 71 | 5 | 61, 22, 0% |
+| `gpu-inbox`, 58 slots | 4% | 1.5e8 | 68 | 120 | 90, 6, 2% |
+| `replica-chain`, 26 slots, depth 256 | 3% | 6.0e7 | 55 | 222 | 66, 16, 16% |
+| `shared-inbox`, 12 slots | 1% | 2.5e8 | 19 | 17 | 31, 51, 5% |
+
+No worker was lost, no proof by cells fell back to levels, and 13 proofs met a wait. A group of 519 kept 72% searching. So cells and the scheduler hold at this size, and **two jobs with dear states took three fifths of the night**. `failback-arm` is not held out, and is the next to profile.
+Sharing by the work ahead let those two starve the cheap large jobs, which makes the figure for a stopped night worse, and pushed some past their workers' memory: three times a proof began again for that. There were 362 hand-overs. One search by levels began again for a level that its trace needed.
+
 ## What stands in the way
 
-The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.
+The target is 4 µs a state, and an eighth that ends three times sooner than on 0.6.0. The eighth still does not end. Its other 37 jobs take 224 s, where 0.6.0 had ended 33 after 1,534 s.
 
-- **A few jobs' states are dear.** `replica-chain` at depth 256 spent 625 µs of searching on each, and 42% of the night. It is held out, so the cause must be found on other protocols. `faa-revoke` at 28 slots takes 20 µs.
-- **The limit on the search for a shorter trace counts states,** and so is no limit where they are dear. Counted work would be.
-- **Levels of minutes make every change of a group dear.** Newcomers wait for the level's end, and a small job that needs one worker can take it from a group of 76. The group reported 7 s of work for a level that took about 200, so moves are priced wrongly too. Cells would remove this for proofs.
-- **Estimates are poor for the largest jobs:** 4 and 5 times too low, and 30 and over 60 times too high, for four that ended.
-- **A quarter of the small jobs took over 2 s each time** on 0.6.0, the slowest of them at production depths. That target needs cheaper small searches, and not only scheduling.
+- **One job's states are dear.** Past 1e8 states `replica-chain` spends 500 µs of searching on each, in one proof with no alarm. It is held out, so the cause must be found on other protocols. One such cause was, and it made the first 6e7 states ten times cheaper.
+- **So are those of `failback-arm`** at 54 slots, with 48 µs of searching each.
+- **Ordinary states take 4.8 µs of searching** on these machines, over the 37 jobs: 2.5 for `stripes-flush`, 10 for `srd-reorder`, 15 for `faa-revoke` and 38 for `fetch-add-tail`. So no scheduler can reach 4.
+- **A third of the time is not searching.** Early hand-overs are part of that, and so are checkpoints, which hold a group about twice a minute.
+- **Small jobs** wait 0.2 s. The rest of their 3.7 s is their own searches and surveys, on a machine whose other cores are busy.
