@@ -25,6 +25,8 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 | Sign-off | An old green page stood after a run that failed. | Trying it. |
 | Checkpoints and laps of cells, the search for starvation, awaited events, the late runs of the fabric, alarms in no order | No wrong answer. | One or two readers each, and their own variants. |
 
+On a266942e, 1,280 random variants agreed with literal steps, and 3,520 proofs of five aimed sources with levels. A sixth source was stopped unfinished, at a seed that took over two minutes (12000232 of `--pending`).
+
 **What we learnt.** One reader is too few for an argument about where a proof stops: the first checked that ranks cannot rise for ever, and not that the proof stores the state at which a walk ends.
 And a comparison that fails only on a depth has still found something.
 
