@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 
 set(data_folder ${CMAKE_INSTALL_DATADIR}/ringcheck)
-install(TARGETS ringcheck ringcheck-prover)
+install(TARGETS ringcheck)
 # Named by themselves, these get their modes whatever the umask.
 install(DIRECTORY DESTINATION ${data_folder})
 install(DIRECTORY DESTINATION ${CMAKE_INSTALL_DOCDIR})

@@ -1,13 +1,27 @@
 # Two more programs, linked from the objects of `ringcheck`. Neither is built unless it is asked for.
 
+# z3 exists only as a shared library, so the static program carries a prover that is not static.
+add_executable(ringcheck-prover EXCLUDE_FROM_ALL packaging/portable/prover_main.cc)
+target_link_options(ringcheck-prover PRIVATE -s LINKER:--gc-sections,--as-needed)
+target_link_libraries(ringcheck-prover PRIVATE rc_induction)
+add_custom_command(
+  OUTPUT prover_files.cc
+  COMMAND ${CMAKE_COMMAND} -DPROGRAM=$<TARGET_FILE:ringcheck-prover> -DOUTPUT=prover_files.cc
+          -P ${CMAKE_CURRENT_LIST_DIR}/carry.cmake
+  DEPENDS ringcheck-prover ${CMAKE_CURRENT_LIST_DIR}/carry.cmake
+  VERBATIM)
+
 # ringcheck-portable is static. A layer's own target would bring its shared libraries, so only its file is named.
 get_property(layers GLOBAL PROPERTY RINGCHECK_LAYERS)
+list(REMOVE_ITEM layers rc_induction)
 list(TRANSFORM layers REPLACE ".+" "$<TARGET_FILE:\\0>" OUTPUT_VARIABLE layer_files)
 execute_process(COMMAND llvm-config-${RINGCHECK_LLVM} --link-static --libfiles orcjit native passes
                 OUTPUT_VARIABLE llvm_files)
 separate_arguments(llvm_files UNIX_COMMAND "${llvm_files}")
 add_executable(ringcheck-portable EXCLUDE_FROM_ALL $<TARGET_OBJECTS:ringcheck>
-               packaging/portable/formatting.cc packaging/portable/static_libc.cc)
+               packaging/portable/formatting.cc packaging/portable/static_libc.cc
+               packaging/portable/carried_prover.cc prover_files.cc)
+target_include_directories(ringcheck-portable PRIVATE src)
 add_dependencies(ringcheck-portable ringcheck ${layers})
 target_compile_definitions(ringcheck-portable PRIVATE SPDLOG_COMPILED_LIB SPDLOG_FMT_EXTERNAL)
 target_link_options(ringcheck-portable PRIVATE -static -s LINKER:--gc-sections,--wrap=dlsym)

@@ -50,8 +50,24 @@ A native cycle leaves out the tries that change nothing, so it does not replay a
 | regions | about 20 in memory, measured on the ring with a spinning thread | |
 
 A region's arcs are dropped once it is judged, and fingerprints are the shard's tables, with their overflow. With `--memory 512M` and a disk, that ring's 19.6 million states fit. 0.6.0 ran out there after 29 s, which its rate puts at 800,000 states. With 256M the search ends at 7.6 million.
-So it is about 25 times the states in the same memory, against a target of 100.
-The largest region stands in the way: its index and arcs stay in memory. A depth-first pass inside a region, or arcs on disk, would come next. Each goal is a pass of its own.
+That was about 25 times the states in the same memory, against a target of 100. The largest region stood in the way: its index and arcs stay in memory. Each goal is a pass of its own.
+
+### By depth
+
+So a search whose region outgrows the memory begins again, depth first, and keeps the arcs only of the strongly connected sets that are still open. It is not the first choice: it has no batches, and it judges a set only once that is complete.
+
+| the ring with a spinning thread, `--memory 256M` and a disk | states | time |
+|---|---|---|
+| 0.6.0, with a thread that also counts to three | no room between 200,000 and 300,000 | 18 s |
+| regions alone | no room at 7.6 million | |
+| by depth | all 19.6 million | 139 s |
+| by depth, with the thread that counts | all, over 58 million | 486 s |
+
+That is at least 190 times the states, and the last search did not run out. It makes 140,000 states a second there, where regions make 300,000 to 450,000. I tuned on this ring, whose sets are small. One large set takes more memory by depth than as a region.
+
+The first try never came to the second search. The child's budget left 64 MiB for its code, and its parent stopped it before it had used that budget up. I blamed the store's cached pages and released them, which changed nothing. It now leaves 96 MiB.
+
+`compare_cycles --native` runs both ways. On 1,800 seeds, 1,245 were small enough, and none disagreed. Those begin by depth, so they could not show what a second reader (a model) did: the second search had the first's steps, with the successors that a lack of room had left there.
 
 ## Checks
 
@@ -61,11 +77,12 @@ The four that I read had an `any` before an `assume` beside a lease, `quiet()` i
 A second reader's own 3,308 variants agreed too.
 
 I planted six bugs by hand, and gave each 130 s of seeds from 1. Seeds 3, 616, 972 and 2,080 caught four. No seed needed a changed word to pay for old values, so that has a variant of its own now.
-Nor did any need a reset to do its ends' duties, and I could not write one that does. The rule stays, since it only errs towards fairness. So the random variants say little of `arm` and of endless resets.
+Nor did any need a reset to do its ends' duties, and I could not write one that does. The rule stays, since it only errs towards fairness. A second try suggests why: whatever a reset leaves has a step that only discards it, so a cycle that needs the rule has a twin that takes that step. That is no proof.
+So the random variants say little of `arm` and of endless resets.
 
 ## Left
 
 - A thread that spins beside a ring costs small steps. If the moves of a cycle only read, the fabric comes to rest in it, so only the quiet successors of its states would need duties. Not argued to the end.
 - The proof by moves makes quiet successors that it does not use. Leaving them out made the search for logs 20 times faster.
 - One core. A region's batches could be expanded by several threads.
-- A worker gives this search no disk, and shows none of its progress.
+- A worker, which reports its states as it goes (2b8e5982), lends it half of its free disk, but only at the second try, once half of the memory has proved too little. A worker of 256M then proves the ring with a spinning thread in 120 s. Its first budget, three quarters of the worker's memory, had the same fault as `check`'s.

@@ -9,7 +9,7 @@ production rings have 128 or more. Ideal reductions would at most double the slo
 A throwaway prototype in Python proved seven of our rings that way, at 64 or 128 slots, in 12 to 61 s. It proved 5 of 34 unseen files, and no coupled one.
 It had three known holes. Two other prototypes, learnt projections and a search of the corners, saved no time and found fewer bugs than random runs.
 
-`src/induction` is the product's version. **A job uses it only under `RINGCHECK_INDUCTION=1`.** Seconds below are processor time of single runs on a busy machine.
+`src/induction` is the product's version. It began behind a switch; [induction-by-default.md](induction-by-default.md) tells how it became the default, and supersedes what is said here of a second program and of the budget. Seconds below are processor time of single runs on a busy machine.
 
 ## Which z3, and how
 

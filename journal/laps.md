@@ -113,9 +113,6 @@ One removal is caught by no test and is not in that file: a member that is idle 
 
 ## Next
 
-- First, let a lap end on a full disk: give pieces the pages that retired logs have freed, and cut large pieces up among keepers. A test needs uneven pieces and a full disk.
-- Deal a member its next range before it is idle, and tell the owner of the one before at once. Then give ranges the four things above, and delete stretches.
+- Laps now [end on a full disk](a-lap-on-a-full-disk.md), and [stretches are gone](one-engine-for-proofs.md).
 - A gift's receiver holds the done states twice, in its log and as a copy. They could share pages.
-- Logs are most of a worker's room. Compressing pages as they go to disk is untried.
-- Each lap is surveyed, even if the last one surveyed for longer than it searched. With both members slowed, storm 672 of surveyed laps so passes the test's simulated minute.
 - After one shortage, every later lap is tight, even if the group has grown.

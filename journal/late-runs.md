@@ -10,7 +10,7 @@ All are Linux drivers, read in excerpts. No adapter was tried. A search found no
 | claim | source | rule |
 |---|---|---|
 | A dead adapter accepts new packets. | `mlx5_enter_error_state` sets a flag, ends the firmware commands and tells its clients. The reset is a later call, `mlx5_error_sw_reset`. | It serves until its end is closed or reset. |
-| It does so after a `close` too. | `mlx5_internal_err_ret_value` then answers `DESTROY_QP` and `DESTROY_MKEY` with success, and does not ask the device. | **Left out**, and under `Assumes`. With it, no ring could reuse a slot after a death: only the driver's reset ends the accepts, and no verb waits for that. |
+| It does so after a `close` too. | `mlx5_internal_err_ret_value` then answers `DESTROY_QP` and `DESTROY_MKEY` with success, and does not ask the device. | [Only with `dead_close = ignored`](#a-close-that-is-ignored). |
 | It places some of what it has accepted. | The same: the reset comes at any moment. | One later step loses the rest. It is final, since PCIe keeps a queue pair's writes in order: no flag lands behind lost data. |
 | It works on `srd` and `ud`. | `ud` shares mlx5's path. For `srd` there is no source either way. | As after a `close`. |
 | A result lands after a time-out. | ibv_post_send(3) gives a buffer back only with its completion. rxe, hfi1 and qib [land nothing after the completion of the time-out](failed-requests.md#a-second-reading). | It lands until that completion, so `failed` gives no buffer back. |
@@ -53,6 +53,41 @@ The window shows only to a thread that learns of the error another way. A peer t
 An orphan has no effect but its denial, so the responder keeps only the set of their regions, or one value once a key is wrong. The set is cleared by the step in which late packets vanish, so `drained` and `quiet()` wait for it, and it needs no event of its own.
 An accept before the error and one after it leave the same set, so no pull changed. The set exists only where the responder posts, or tests `failed` or `drained`.
 
+## A read that is sent again
+
+rxe's `duplicate_request` replays a read that it has served, and `read_reply` then looks its key up again, through `rxe_recheck_mr`. A miss puts the responder in error. The requester need not have lost the first reply, so its read can have completed long before.
+The repaired losses do not cover that: they sample a read anew only while it waits. An owner that was told "done" on another queue pair, revoked, and asserted that its end had not failed was `safe`.
+
+| option | outcome |
+|---|---|
+| Show that a time-out of the responder covers it. | It does for a responder that only posts, but for the status: `FLUSHED` in place of `RETRY_EXC`. It does not beside `failed`. |
+| A copy in flight, which each later packet waits behind, as in rxe. | Not built. It needs a place in the queue, and a rule in each reduction. It would also be stricter than the model is with the first read, which later packets pass. |
+| The copy is an orphan. | Kept. One step, `resend_read`, and no new state. |
+
+The step costs what a time-out would, so a variant without faults is as before. An orphan can wait for ever, so the step is needed only before the read is sampled, and no engine has to keep a served read's key.
+It exists only where a read's region can be revoked, the queue pair can have a fault, and the responder's error can show. None of the examples or public benchmarks is such. It has no event.
+At first such a queue pair therefore pulled no steps at all (f91efade). A second reader (a model) measured what that costs. Now its steps are explicit only while a read with a key has yet to be sampled.
+
+| `faa-revoke` with a receiver that tests `failed`, 8 slots, 12 messages | states |
+|---|---|
+| without the step | 798,279 |
+| with it, and no pulls | 4,176,045 |
+| with it, as it is now | 796,153 |
+
+A ring that reads each message from a region that can be revoked still has explicit steps most of the time.
+
+## A `close` that is ignored
+
+`mlx5_internal_err_ret_value` answers `2ERR_QP`, `2RST_QP` and `DESTROY_MKEY` with success once the device is in error, and nothing in `mlx5_enter_error_state` stops its DMA. So the sources do not rule the run out. Nor do they show it: mlx4 resets the device first, and mlx5's own teardown takes those answers at their word.
+
+Both engines have it under `dead_close = ignored`. That is not the default. With it `cursor-rewind` has a `duplicate` after 37 steps, and it has no mend: the receiver has closed and settled, and no verb waits for the driver's reset.
+A default that accuses each such failover would teach users only to switch it off. So it is a weakening, as `placement = any` is: `Assumes` names the setting, and `--assumptions` tries it.
+A `reset` and a `revoke` still reach a dead adapter, and `Assumes` says so.
+
+## The regions of orphans
+
+The set was one word with a flag, so regions 61 to 63 shared a bit, and a `revoke` of one denied an orphan of another: a false violation, which `orphan-of-the-last-region.ring` shows. The flag now has a field of its own.
+
 ## What the comparisons found
 
 `scripts/compare --late-runs` aims at these rules. Two of its first 288 variants showed that a new rule for dead values depended on the order of the ends, so that the engines counted differently. It now has a pass of its own.
@@ -60,3 +95,7 @@ One of the next 900 showed that the rule missed an abandoned end behind a doorbe
 
 Since then the engines agree on 600 such variants against literal steps and 1,500 as proofs, and on 160 each of `--giving-up`, `--pieces`, `--rails`, `--leftovers` and `--crashes`. A search without the new rules found 314 violations in 600 more, with assertions added, and each is still one.
 120 traces that 0.6.0 made of its litmus tests with deaths, regions or fresh resets still replay. A second reader (a model) read the rules for deaths, results and orphans, tried 80 variants of its own, and found nothing. Nobody else has read the rule for an old connection's atomic.
+
+`--unheeded` aims at the read that is sent again and the ignored `close`. The engines agree on 400 such variants against small steps and 600 as proofs. `tests/mutants/bugs/late-runs.toml` has ten planted bugs, one or more for each rule on this page. Each is caught: nine by seed 39, and the wrong orphan that is pulled by seed 527.
+
+Random variants also showed that a stop empties a pool, which a `post_recv` can feel, though it was a step only with something accepted to lose. Merged steps place an unread write at once, so `--all-kinds` lacked a kind. A pool of its own now counts as something to lose.

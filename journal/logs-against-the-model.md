@@ -38,6 +38,22 @@ Optimising the 500 arms of that model takes 10 s, more than the whole search. I 
 The log of any run of literal steps must conform. That held for 4,000 seeds of nine generators, leaving out those with no event or with a violation, and none conformed with an id that no request has.
 A second reader still found a false `differs`: I had raised the default bounds and forgotten late receives, which the random runs lack too. A misspelt key also matched anything in silence. Both have tests.
 
+## A long log with a bug
+
+That is the log that a user has, and it was the slow case: 75 s for a bug in message 20, with only 525,000 states. The progress line showed why. It passed 500,000 three times, and stood there each time.
+A default bound made a step wait, so the search was taken to its end and then made again with more room. And each search stopped to optimise its code just before it ended.
+
+Now a search that has met 100,000 states without explaining more asks whether it lacks room, and if so begins again at once. More room only adds runs, so no answer changes. Code is optimised at 2,000,000 states (2bc07b77).
+
+| bug in message | states of the last search | before | now |
+|---|---|---|---|
+| 20 | 524,550 | 75 s | 12 s |
+| 60 | 1,605,231 | no end in 100 s | 34 s |
+| 500 | 8,874,193 | not run to its end | 135 s, in 620 MB |
+| none | 143,093 | 3.6 s of processor time | 3.2 s |
+
+These are single runs on a busy machine, and I chose both numbers on these logs. I did not time the two changes apart. The default limit rose from 5e6 states to 2e7, so that the third row has an answer.
+
 ## Left
 
 To say `differs` of a long log, the search must see each pair of positions that the two hosts could have at once, with every unlogged step between. Dead values are off, since they blank ids and notices.

@@ -112,3 +112,17 @@ It costs `duplex-credits` with 8 slots its `minimal`, which took 8.1e7 states.
 Random runs now end a search at a counted point: the limit, or the states that earned the work of their find. If the clock had kept them back, and levels went past that point, what levels found there is dropped. That is perverse, but rare, and the result no longer depends on timing.
 
 A stored job without the new field asks for the shortest trace, as it did. The choice is part of a job's meaning and not of its identity, so a retry under an old key still matches, and no short result is reused for `shortest`.
+
+## The second search at `max_states`, once more
+
+I tried again to end a job when its cells pass the limit. Any rule must give one verdict for a job that has both a violation and too many states, whichever the cells meet first.
+
+| way | why not |
+|---|---|
+| After the limit, search in order only to a sixteenth of it | After an alarm the search goes further, so a violation between the two is found on some nights only. |
+| The same after an alarm too, if the estimate is past the limit | It drops a violation that cells have met, on the word of an estimate that can be 180 times too high. |
+| After a late violation, count whether the graph passes the limit, and if so say `incomplete` | A buggy graph mostly does, so this drops nearly all of them. |
+
+Each is worse than the repeat, so it stays.
+
+A fourth way fails too. Cells could go on until the bands that they have closed hold the limit's states, and end the job there. But the search in order goes by depth, so its first states reach into later bands, and it can meet a violation that those bands lack. To agree with it, every job that has an alarm would have to close the bands below that, which is a third to a half of a proof.

@@ -74,3 +74,49 @@ A running job says how far it is and how long the rest may take, but not where i
 ## Not done
 
 The baseline lost no worker, so the nine that 1,000 workers lost are not explained. Four had waited 10 s for a disk. A job now waits for a disk as for a silent member, which no run on real machines has tested.
+
+## The cheapest states first
+
+On real machines, shares by the work ahead had two faults. Each swing of an estimate cost a hand-over, 362 in the whole night. And two dear jobs starved the cheap large ones, whose members then filled up.
+Smaller sizes put the eighth's four largest open proofs at 0.2, 0.26, 30 and 180 times their states, so no damping could have made those estimates a guide.
+
+Three facts decide it. A newcomer to cells costs little and a leaver much. Freed workers join whatever is left, so the order of jobs hardly changes the work. And a member at 2.5 µs a state fills 2.6 GB in 90 s, which a newcomer does not undo.
+So a cheap job must have its workers from the start, and a dear one loses nothing by getting them late. The cost of a state is known in the first second.
+
+I gave `night_model` the costs of cells: hand-overs, fresh starts, a member's own fill, and a forecast with a power of 1.2 to 2.5. It then thrashed as the machines had. Its slowing of a full group, to 0.7 or 0.35, is a guess from one job.
+These are means of 16 seeds on 128 workers and of 3 on 1,000, whose noise is about 1.5%. The model's loss to large groups was made steeper between the two columns.
+
+| spare workers go by | 128: seconds, shrinks, mean verdict | 1,000 |
+|---|---|---|
+| the work ahead, with shrinking | 549, 33, 259 | 671, 507, 303 |
+| the work ahead, to jobs over 30 s old, with no shrinking | | 665, 81, 197 |
+| equal shares | | 657, 90, 169 |
+| the work ahead, and the square or cube of the rate of filling | 544, 5, 192 | 664, 66, 209 |
+| memory that the forecast calls for, one job at a time | 531, 7, 174 | 647, 56, 191 |
+| **the square of the rate of filling** | 533, 5, 166 | 638, 36, 179 |
+| its fourth power | 528, 3, 167 | 648, 8, 184 |
+
+So the night gains 3 to 5% in the model, and the mean job 35 to 40%. Every use of the estimate made it worse. The chosen rule takes states a second for the rate, since a young search's bytes are mostly fixed tables, and keeps it between 2 and 10 µs.
+
+| also tried | outcome |
+|---|---|
+| Asking for workers sooner, at 55% of memory in place of 80% | 546 s against 533. The job takes them from others, who lose their work, and its old members stay full. |
+| Asking later, at 120% | 526 s. Not taken: the model has no full disks. |
+| Fewer workers for a job that is about to end | No change. |
+| No limit on a new proof's first workers | The same time, with a third more shrinks. The first dear job can then take the fleet, so the limit stays for 15 s. |
+| Only the scheduler's old rule made stricter, with the old weights | 649 s against 580, in ten seeds. Its thrashing had by luck run one giant at a time. |
+
+A group still shrinks for another job's need, and for one with under half of an equal share that has waited as long as the leavers' work would take, or 100 s. A guest now waits up to 45 s for a member.
+
+## Stragglers, fixed groups and poor groups
+
+**A straggler came back after 5 s.** With four of 128 workers ten times slower, a proof dropped each, took it back, and waited for it again: 19% of its time was waiting, and it took 1.24 times as long. A new try gains a group under 1% and can stop all of it. So a straggler of a proof by cells now stays out for 5 s for every four members, up to 160 s. The same job then took 1.03 times as long, in one run each.
+My first version (58ddbfc6) passed its test in the model and did nothing on real machines. There the worker's own report of its core marked it first, and a second mark was ignored.
+
+**A job of a fixed size could not borrow.** The fault campaign's waits of 192 and 278 s were jobs with `--workers` that had lost their group, and stood in line with a second of work left. They now borrow as many cores as they had on trial. The same campaign showed levels of one dear state on six workers, each move beginning the level again, so a search by levels gets no more workers than its last level had states. Only the model has tested those two.
+
+**A long proof kept 209 members, of which a third had work.** I had thought that its leader did not say so. By the code it would have asked for about 130, but the scheduler shrank a group only to under half, and only for a job that was far short of its share. It now does so from two thirds, for any job below its share. Two of the model's nights did not change by that, and a test shows the case.
+
+## Where a running job's states come from
+
+Once a search has run for 20 s, its first follower takes the sample of `--profile` in a child process, and the job's outlook names the three largest sources. Before the proof that would delay every large job by 3 to 14 s, and on the leader it would slow the whole group. The scheduler keeps nothing: if that member leaves, the next one samples again. A worker with under 1 GiB to spare takes no sample, since its search would have to make room.

@@ -41,3 +41,21 @@ half of the time, by up to 5%. The ripple of its widths also looked like growth,
 
 A variant with few messages, such as `mpsc-tickets` or `shared-inbox`, gets a range only at its very end, or never. Nor can it foresee a protocol that changes its behaviour late,
 a violation, or a proof by another method.
+
+## Proofs by cells
+
+The scheduler [no longer shares workers](sharing-a-night-of-wide-jobs.md#the-cheapest-states-first) between such proofs by this estimate, so it now serves only their owners.
+The data are three runs of the eighth on 128 workers, and its six open proofs of over 3e7 states. At 2% of their states they were at 3 to 35% of their messages, and smaller sizes were 0.2 to 180 times the truth.
+Cells give the forecasts that were within three times, and the last column the mean squared error of the logarithm.
+
+| smaller sizes choose between these powers of the even forecast | at 0.5% | 2% | 8% | 30% | 60% | error |
+|---|---|---|---|---|---|---|
+| 1.5 and 2, and freely in the first eighth of the messages | 3 of 15 | 5 of 16 | 15 of 18 | 15 | 15 | 2.6 |
+| **1.75 and 2.5, and at most 100 times the work so far** | 7 | 15 | 14 | 15 | 15 | 1.0 |
+| 2 and 3, and at most 50 times | 9 | 16 | 14 | 14 | 15 | 0.95 |
+
+**These are fitted on the same six jobs**, and any cap near 50 flatters the column for 2%, which asks for just that growth. A job that has had a thousandth of its work is now forecast ten times too low.
+`srd-reorder` stays wrong to its end: four fifths of its states lie in the first half of its messages.
+
+**The fit did not hold on new jobs.** The whole night had 28 proofs of over 1e8 states that ended and are not in the eighth. The time that each showed its owner was within three times of the searching left for 10 of 23 at 2% of the states, 20 of 28 at 8%, 25 at 30% and 21 at 60%.
+So the target of four in five at 2% is missed. All misses at 2% were too low, by up to ten times, and all from 30% on too high. The next try should let the power fall as a proof goes on.

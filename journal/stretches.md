@@ -2,7 +2,7 @@
 
 One job could not use the fleet. On one-core machines 0.4.0 kept 55% of one thread's speed in a group of 8, 23% in 32 and 11% in 96.
 An empty barrier costs 16 ms on 128 machines, and under a hash every step of a path crosses the network. The design is in
-[docs/design/stretches.md](../docs/design/stretches.md).
+`docs/design/stretches.md` of 48af1956. [Cells have since replaced them](one-engine-for-proofs.md).
 
 ## The options
 

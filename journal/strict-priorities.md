@@ -67,3 +67,26 @@ Those four were tried in a scratch copy and are not in the history.
 Two faults showed only in whole jobs. A find that no sequence numbers allowed ended the hunt of `failback-credit`, so a hunt now has five tries. And a shorter run met the hang of `deepep-narrow-credit` while its queues were still full, which the replay took over 20 s to confirm. A long hang now runs on until nothing moves, and that job takes 6 s.
 
 `lost-wakeup` takes about 25 s, or ten times the prototype's steps. I do not know why.
+
+## On the code of 0.7.0
+
+One run each, on one core of a busy machine, in processor seconds. The sampler was tuned on `bench/deep-bugs`, and not on `bench/outsider`.
+
+| | found |
+|---|---|
+| `bench/find-bugs` | 23 of 24 at full size within 15 s, and `lost-wakeup` at smaller sizes. None of 19 twins is accused. |
+| `bench/outsider`, 128 slots, any length | 19 of 20 within 1.7 s. The other needs a 16-bit wrap, and shows at smaller sizes. |
+| The same 24, on 32 local workers of 1G that share three cores | All at full size, one after another. The slowest took 20.7 s by the clock. |
+| On workers of 256M | 23. The survey of `faa-late-write` needs more memory than that, which ends its job `incomplete`. |
+| A pipelined event loop, NCCL's failover and the failover that replies `tail % SLOTS` | In 0.9, 4.2 and 2.2 s. The first two were converted to fabric 7. |
+
+The files of the ten bugs of the independent check were not kept, so those twenty stand in for them.
+
+The pilot and the scouts keep their own runs. Each measures the model that the proof will search: how full pulled steps leave a queue, and which marks they leave. The walker takes small steps, and would measure another.
+
+### A survey in 256M
+
+The survey of `faa-late-write` needed 149 MB in its child, which ended the job `incomplete`. To go on without the survey would have made the plan depend on the machine.
+My first guess was the tape of pulled steps, whose events were high in the profile of page faults. With 24 MiB for it in place of 64, the job failed as before.
+The cause was the survey's own levels: two arrays of up to 32 MB, one of which doubled as it grew. They are now batches, each freed once it is expanded, with the same order and counts (7a78ee0c). The child takes 105 MB.
+`check --memory 256M --workers 1 --trace first` then finds all 24, the slowest in 18.6 s (one run each, two at a time on two busy cores).

@@ -221,7 +221,7 @@ This is one run of bb6574e2, on 125 machines of 8 cores, with the coordinators o
 No worker was lost, no proof by cells fell back to levels, and 13 proofs met a wait. A group of 519 kept 72% searching. So cells and the scheduler hold at this size, and **two jobs with dear states took three fifths of the night**. `failback-arm` is not held out, and is the next to profile.
 Sharing by the work ahead let those two starve the cheap large jobs, which makes the figure for a stopped night worse, and pushed some past their workers' memory: three times a proof began again for that. There were 362 hand-overs. One search by levels began again for a level that its trace needed.
 
-## What stands in the way
+## What stood in the way then
 
 The target is 4 µs a state, and an eighth that ends three times sooner than on 0.6.0. The eighth still does not end. Its other 37 jobs take 224 s, where 0.6.0 had ended 33 after 1,534 s.
 
@@ -230,3 +230,267 @@ The target is 4 µs a state, and an eighth that ends three times sooner than on 
 - **Ordinary states take 4.8 µs of searching** on these machines, over the 37 jobs: 2.5 for `stripes-flush`, 10 for `srd-reorder`, 15 for `faa-revoke` and 38 for `fetch-add-tail`. So no scheduler can reach 4.
 - **A third of the time is not searching.** Early hand-overs are part of that, and so are checkpoints, which hold a group about twice a minute.
 - **Small jobs** wait 0.2 s. The rest of their 3.7 s is their own searches and surveys, on a machine whose other cores are busy.
+
+## With groups that keep their workers
+
+The questions for 128 machines: with [shares by the cost of a state](sharing-a-night-of-wide-jobs.md#the-cheapest-states-first), are the early hand-overs gone, and does `stripes-flush` stay within its memory? Does the eighth end, with induction off and on, and what is then its largest part? The model that chose the policy only guesses at what a hand-over and a full member cost, and one machine cannot hold the jobs.
+
+The first two columns are one run each, in a row on one set of machines, and differ in the scheduler alone: 3889c301 is the old one. The third is 4fd5decf, which also has cheaper states and small jobs.
+
+| | 37 jobs, old scheduler | 37 jobs, new | the eighth, with induction |
+|---|---|---|---|
+| Time | 175 s | 175 s | **Stopped at 241 s**, with `replica-chain` left. The rest took 190 s. |
+| States, and µs for each | 4.11e9, 5.5 | 4.11e9, 5.4 | 4.21e9, 7.3 |
+| The limit | 6.1 s | 6.1 s | 6.3 s |
+| Jobs ended: half, 90% | 5 s, 154 s | 5 s, 148 s | 5 s, 151 s |
+| Workers finished | all at once: no tail | likewise | none |
+| Groups that shrank | 72 | 11 | 8 |
+| Small jobs: half, 99% | 0.66 s, 3.7 s | 0.60 s, 3.1 s | 0.47 s, 2.5 s |
+| Searching, waiting, forming, moving, idle | 69, 8.2, 6.6, 4.9, 3.1% | 72, 9.5, 2.3, 4.0, 3.5% | 75, 12, 1.9, 2.6, 3.3% |
+| The kernel: user, system, idle, taken by the host | 74, 9.0, 13, 3.8% | 74, 9.7, 11, 5.4% | 77, 7.0, 14, 2.7% |
+| Answers | None of 211 was wrong. | Likewise. | None of 278 was. Each count and digest is the same in all three runs. |
+
+**The hand-overs are gone, and the night is no shorter.** Searching rose by three points, and the same states then took 4% more of it, on machines from which the host took more. These machines are also faster than those that took 224 s.
+Dear jobs now end on larger groups, where they wait 13 to 23%. The last job was `faa-revoke` each time, on 63 to 125 workers.
+Induction proved nothing: it gave up on seven jobs after 0.1 to 13 s, since its budget follows the estimate of states.
+
+## With cheaper rests, and laps that end on a full disk
+
+The questions for 128 machines: does the eighth end now, with induction off? Does the proof that ran out of room as a lap ended now end, and what do checkpoints that stop nobody gain? No smaller fleet holds those jobs.
+
+These are single runs of 0160d238 with the later fixes to the shares. **The machines were slower**: they lacked AVX-512, and `stripes-flush` took 2.7 µs of searching where it had taken 1.7.
+
+| | the eighth | `shared-inbox`, 12 slots, on workers of 700M | `duplex-credits`, 15 slots |
+|---|---|---|---|
+| Time | **Stopped at 301 s**, with `replica-chain` left. The rest took 259 s. | **Stopped at 302 s**, with no restart | 85 s |
+| States, and µs for each | 4.20e9, 9.2 | 5.21e9, 7.4 | 1.59e9, 6.9 |
+| The limit | 6.2 s | 7.7 s | 2.4 s |
+| Jobs ended: half, 90% | 7 s, 196 s | | |
+| Small jobs: half, 99% | 0.56 s, 3.8 s | | |
+| Searching, waiting, forming, moving, saving, idle | 83, 2.7, 1.3, 3.4, 1.5, 3.3% | 52, 18, 0.6, 9.0, 9.1, 2.2% | 68, 3.5, 0.3, 5.4, 2.6, 10% |
+| The kernel: user, system, idle, taken by the host | 86, 7.3, 4.4, 2.4% | | |
+| Answers | Of 339, the judge fails one: `gpu-inbox` has its old count and a new digest, which no second run confirms. | none | `safe`; only its count of 1.59e9 agrees with an earlier run |
+
+Checkpoints that stop nobody took waiting from 12% to 3%, so most of what I had put down to large groups was theirs. The two searches for a shorter trace had 11 to 13 workers, and kept 75% of them searching in place of 58%.
+`replica-chain` had 9.5e7 states after 10,850 worker-seconds. The tight proof has over twice its planned states, and stalls for 10 to 20 s at each lap's end. The lone job left the fleet idle for its first 8 s, in which one worker tried smaller sizes.
+
+## With induction's larger budget
+
+The questions for 128 machines: does the eighth end with induction, now that its budget follows the cost of a state? What do the other 37 jobs take without it, and what do the loss of two machines and of the scheduler add? Those two runs also confirm each other's counts.
+
+These are single runs of 41e1d660, in a row on one set of the faster machines. Under faults, two machines of 16 were cut off at 74 s and stayed so, and the scheduler was killed 3 s later.
+
+| | the eighth, with induction | 37 jobs, without | the same, under faults |
+|---|---|---|---|
+| Time | **177 s** | 181 s | 193 s: **1.07 times** |
+| States, and µs for each | 4.08e9, 5.6 | 4.11e9, 5.6 | 4.11e9, 6.0 |
+| The limit | 6.0 s | 6.1 s | 6.1 s |
+| Jobs ended: half, 90% | 5 s, 118 s | 4 s, 153 s | 4 s, 161 s |
+| Workers finished | all at once: no tail | likewise | likewise |
+| Small jobs: half, 99% | 0.43 s, 2.2 s | 0.51 s, 3.6 s | 0.45 s, 2.9 s |
+| Searching, forming, waiting, moving, idle | 66, 11, 4.7, 5.8, 4.5% | 73, 5.1, 4.4, 4.0, 4.3% | 69, 7.2, 3.1, 3.5, 9.4% |
+| Proofs, shorter traces | 76, 23% | 84, 16% | 82, 18% |
+| The kernel: user, system, idle, taken by the host | 70, 9.4, 17, 3.0% | 77, 9.5, 9.9, 3.4% | 71, 8.4, 18, 2.8% |
+| Answers | None of 214 was wrong. | None of 217 was. | None of 229 was. Each count, digest and trace is the calm run's. |
+
+**The eighth ends for the first time.** Induction proved `replica-chain` and `fetch-add-tail`, and its attempts took 0.4% of the time. The last job was `faa-revoke` each time, as the dearest large proof.
+The forming is my own doing. A search for a shorter trace now stays small until the cheap proofs end. Then 30 to 60 workers joined it in a level of 50 s, its last, and waited. Beside a proof by cells, such a search now grows only by what wastes a fifth of its work so far.
+
+A long proof alone, `faa-revoke` with 20,000 messages, made 3.0e7 states a second by cells. Stretches had made 2.4e7, on other machines.
+
+## The whole night again
+
+The eighth has ended, and predicts 7 to 14 minutes for the whole, since some of its largest jobs have twice their planned states.
+The questions for 1,000 workers: does the night end, with induction? Do a dozen cheap proofs of billions of states fit at once when they go first? What does a proof keep of 1,000 members at the end? The eighth has one such proof, and cannot tell.
+
+This is one run of 94204afd, less a few commits of that minute, on 125 machines of 8 cores, with the coordinators on another.
+
+| | |
+|---|---|
+| Time | **Stopped at 587 s**, with 2 of 300 jobs left and 6.74e10 states: **8.7 µs** each. I stopped it before its limit of 780 s, since the two were forecast 13 and 58 minutes more. The 298 that ended took 7.4. |
+| The limit | 12.8 s |
+| Jobs ended | half at 4 s, 90% at 78 s, and all but five at 339 s. Five proofs of over 5e9 states ended, the largest with 9.7e9. |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 584: half within 0.64 s, and 99% within 2.9 s |
+| By activity | searching 64%, waiting 18%, moving 3.9%, forming 3.9%, exchanging 3.1%, host 3.0%, saving 2.1%, idle 1.2% |
+| By search | proofs 97.4%, shorter traces 2.3%, induction 0.1%, openings 0.1% |
+| The kernel | user 69%, idle 17%, system 9.2%, taken by the host 4.7% |
+| Answers | Each job that ended has its expected verdict, and all 336 traces replayed. A second run of 278 jobs on 128 workers gave the same counts, digests and traces. **17 counts of over 1e8 are unconfirmed**, and the judge fails them. |
+
+| the largest | share | states | workers at most | µs a state, and of that searching | why |
+|---|---|---|---|---|---|
+| `shared-inbox`, 12 slots | 20% | 9.7e9 | 626 | 12, 3.4 | A lap's end stopped 600 members for 30 s, and a hand-over for 60 more. |
+| `gpu-inbox`, 58 slots, **stopped** | 10% | 5.5e9 | 349 | 11, 6.5 | It has over three times its planned states, and began again twice. |
+| `replica-chain`, 28 slots, **stopped** | 10% | 2.1e8 | 643 | 285, 275 | Dear states. Induction gave up after 40 s, though it proved the two at depth 256. |
+| `failback-arm`, 54 slots | 10% | 1.9e9 | 324 | 31, 25 | Dear states. |
+| `rsocket-credits`, 66 bytes | 6% | 9.3e9 | 200 | 4.1, 2.8 | |
+| `mpsc-tickets`, 8 slots | 6% | 7.5e9 | 283 | 4.4, 3.5 | |
+| `duplex-credits`, 16 slots | 5% | 5.8e9 | 293 | 5.5, 3.9 | |
+| `duplex-credits`, 4,000 messages | 5% | 2.4e9 | 233 | 12, 3.7 | Its ranges fed a third of its members, and it did not say so. |
+
+No worker was lost, and no proof began again for memory. Groups shrank 47 times, where they had 362. For its first 290 s the fleet made about 1.9e8 states a second, which is 5.3 µs each.
+
+**The hand-over was my scheduler's fault**, and cost about 8% of the night. As a lap began, the shares dropped `shared-inbox` from 626 members to 219. I infer that the lap's first states seemed dear, since the cost was of the present lap; it was not logged. The other jobs' patience was counted from their arrival, so it had long run out.
+A job's cost is now that of its whole search, patience runs from when a job falls short, and a claim weakens past 200 members. Only the model has tested those at this size.
+
+## The same jobs again, and the last code
+
+The questions for 128 machines: does a second run, on other groups, give the whole night's counts and digests, for all the jobs that it can afford? What does the eighth take on the last code, calm and under faults?
+
+The second run of 278 jobs took 208 s, at 4.7 µs. The eighth then ran three times on the same machines, with induction. Under faults, two machines of 16 were cut off at 64 s and stayed so, and the scheduler was killed 3 s later.
+
+| | 44575647 | 2e984b56 | 2e984b56, under faults |
+|---|---|---|---|
+| Time | 209 s | **153 s** | 179 s: **1.17 times** |
+| States, and µs for each | 4.08e9, 6.6 | 4.08e9, **4.8** | 4.08e9, 5.6 |
+| The limit | 6.0 s | 6.0 s | 6.0 s |
+| Jobs ended: half, 90% | 5 s, 120 s | 4 s, 104 s | 4 s, 133 s |
+| Workers finished | They held their places, but 117 waited for the last 50 s. | all at once: no tail | likewise |
+| Small jobs: half, 99% | 0.49 s, 2.6 s | 0.57 s, 3.3 s | 0.48 s, 3.0 s |
+| Searching, forming, waiting, moving, idle | 55, 25, 5.2, 3.9, 3.4% | 75, 1.9, 5.0, 5.2, 3.5% | 71, 2.2, 6.7, 3.6, 7.0% |
+| Proofs, shorter traces | 64, 35% | 84, 14% | 80, 19% |
+| The kernel: user, system, idle, taken by the host | 56, 7.4, 29, 7.2% | 76, 9.6, 7.4, 6.9% | 70, 8.5, 15, 6.5% |
+| Answers | None of 246 was wrong. | None of 191 was. | None of 217 was. Each count, digest and trace is the calm run's. |
+
+**Few workers for a shorter trace was a wrong guess** (f4a33c32, taken back in 2e984b56). It raised that search's own efficiency, and left it as the last job, in a level of 50 s that no newcomer could join. The report's tail did not show this, since a waiting member counts as held.
+In the calm run `stripes-flush` counts one recovery, which no log explains. It was the last job, as its attempt at induction and a wait kept it on one worker for 40 s.
+
+## One large proof on 128 workers
+
+The questions for 128 machines: what share of one thread's speed does a lone proof of over 1e9 states keep, from submission to verdict, and how much sooner does it end than on 0.6.0? What do a silent loss, steady kills and slow workers add? Does its digest equal that of levels? One machine has no network between members, and too few cores.
+
+The *wide* job is `rsocket-credits` with `HALF=3 RQ=10 SQ=10 BYTES=60`, and has 3.00e9 states. The *long* one is `stripes-flush` with 9 slots and 162 messages, and has 2.39e9. I took both for protocols that cells were not tuned on, and was wrong: **they were, at other sizes**. The stragglers' fix came from this very wide job.
+Each figure is one run with induction off, on one set of 16 machines. The same run twice differs by about 4%. The first column is of f3550876, and the others of 3bc4ecbc with the stragglers' fix, which the long job's run with slow workers lacked.
+
+| | wide, at first | wide | long | target |
+|---|---|---|---|---|
+| From submission to verdict | 91 s | 95 s | 79 s | |
+| The limit | 4.5 s | 4.5 s | 3.5 s | |
+| Of one thread's speed | 63% | **60%** | **52%** | 70% |
+| 0.6.0 | 197 s: 2.2 times | **2.1 times** | 127 s: **1.6 times** | 2.5 |
+| Bytes between machines for a state | 20 | **19**; 0.6.0 sent 95 | **12**; 0.6.0 sent 11 | 40 |
+| A worker killed every 10 s, and started again | **1.03 times** | | **1.00** | 1.3 |
+| A machine cut off at half time | **1.18**, or 1.10 less the 8 s to notice | | **0.98** | 1.1, and that time |
+| Four workers stopped for 90 ms in 100 | 1.24 | **1.03** | **1.09** | 1.3 |
+| Searching, idle, moving, exchanging, waiting, host | 68, 7.0, 7.2, 5.4, 4.2, 4.6% | 69, 6.4, 6.6, 5.4, 4.5, 4.6% | 60, 17, 4.5, 3.5, 5.8, 3.7% | |
+
+All runs of a job gave one count and digest, and so did 0.6.0, which took the wide job by levels and the long one by stretches.
+One thread's speed is from bounded runs: 43 s of `check` within its first 3e7 states, alone on four machines each. It was 4.1e5 states a second for the wide job and 4.6e5 for the long, and the machines ranged from 0.8 to 1.2 times that. Eight at once on a machine made 4% less.
+
+**Both targets of speed are missed.** A member searches at 87% and 86% of a thread's speed, but only for two thirds of the time. The largest loss of the long job is its first 13 s, in which one worker makes the opening, the survey and the compiles. Without them it would keep 62%.
+0.6.0 is nearly as fast on that job once it runs, and loses in its tail.
+
+A third job, `duplex-credits` with 4,000 messages, took 138 s for 2.39e9 states, and waited for 35% of that. Its rate fell from 2.5e7 to 8e6 within 50 s, and then leapt to 3.4e7. I do not know why.
+
+## Before the last night
+
+The question for 128 machines: with the new analysis, induction and cells, do the eighth and the 278 lesser jobs give their earlier counts and times? What it finds can still be mended, and the jobs are days of one core.
+
+These are single runs of bb67989b, with induction. The 278 jobs took 290 s where they had taken 208, and the eighth 206 s where it had taken 153. I first feared a regression, but every engine's searching rose alike, by 1.35 times, and three protocols took the old and the new build the same time on one core here, within 4%. So I put it down to the machines, though I did not run the old build on them.
+
+No verdict changed, and no count of a proof. 28 digests did. One search for a shorter trace now stops at fewer states. The one recovery was a search by levels whose trace needed a level that it had not kept.
+The static program of this run, and of all my earlier ones with induction, carried an older prover than its commit's, since the compiler's cache had missed that file. 406e7334 mends that.
+
+| the eighth | |
+|---|---|
+| Time | 206 s for 4.08e9 states: 6.5 µs each |
+| The limit | 6.0 s |
+| Jobs ended | half at 5 s, and 90% at 105 s |
+| Workers finished | all at once: no tail |
+| Small jobs | 205: half within 0.74 s, and 99% within 4.3 s |
+| By activity | searching 74%, waiting 5.8%, moving 4.4%, host 3.6%, exchanging 2.9%, idle 2.9%, forming 2.8%, saving 2.0% |
+| The kernel | user 77%, system 8.7%, taken by the host 7.4%, idle 6.4% |
+
+## The last night
+
+The questions for 1,000 workers: does the night end, and what is its largest part now? Do its 17 largest counts equal the last run's? Does one proof of 5e10 states end with a machine lost, and at what share of a thread's speed? The last night had groups of 600, whose stalls no smaller fleet has shown.
+
+This is one run of 89c53e75, with induction, on 125 machines of 8 cores, with the coordinators on another. Jobs that both nights ended took as long to search as before, so the machines were alike.
+
+| | |
+|---|---|
+| Time | **Stopped at 662 s**, with the same 2 of 300 jobs left, and 6.47e10 states in the results: **10.2 µs** each. The other 298 had ended at 544 s, and took 6.6, where they had taken 7.4. |
+| The limit | 12.3 s |
+| Jobs ended | half at 7 s, 90% at 88 s, and all but five at 329 s. Five proofs of over 5e9 states ended, and induction proved ten jobs. |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 659: half within 0.66 s, and 99% within 2.7 s |
+| By activity | searching 74%, waiting 11%, moving 4.1%, host 3.0%, exchanging 2.9%, saving 2.2%, idle 1.5%, forming 1.3% |
+| By search | proofs 98.0%, shorter traces 1.8%, openings 0.1%, induction 0.1% |
+| The kernel | user 78%, idle 8.9%, system 8.5%, taken by the host 4.9% |
+| Answers | None of 959 was wrong, and all 370 traces replayed. Another run has given each of the 288 counts, with its digest. That confirms the 17 of the night before. |
+
+| the largest | share | states | workers at most | µs a state, and of that searching | why |
+|---|---|---|---|---|---|
+| `replica-chain`, 28 slots, **stopped** | 19% | 2.5e8 | 676 | 502, 488 | Dear states. Induction now declines it at once, by its forecast. |
+| `gpu-inbox`, 58 slots, **stopped** | 18% | 1.2e10, and then 2.9e9 again | 597 | about 8, 6 | It passed `max_states` at about message 40 of 174. |
+| `shared-inbox`, 12 slots | 12% | 9.7e9 | 402 | 7.9, 3.3 | A lap's end stopped it for about 60 s. It had taken 12. |
+| `failback-arm`, 54 slots | 8% | 1.9e9 | 290 | 30, 25 | Dear states. |
+| `mpsc-tickets`, 8 slots | 6% | 7.5e9 | 215 | 5.0, 3.5 | It waited for 15%. |
+| `rsocket-credits`, 66 bytes | 5% | 9.3e9 | 235 | 3.9, 2.8 | |
+| `duplex-credits`, 16 slots | 5% | 5.8e9 | 230 | 5.3, 3.9 | |
+| `duplex-credits`, 4,000 messages | 3% | 2.4e9 | 161 | 8.2, 3.5 | It waited for half. It had taken 12. |
+
+I stopped the night before its limit of 1,120 s, since it could not end as it should. `gpu-inbox` could only become `incomplete`, and `replica-chain` was forecast from 27 minutes to 2 hours more, where the budget had 18 minutes.
+
+**A job past `max_states` can be searched three times.** After its limit, `gpu-inbox` went in order, and within 25 s was back in no order, with the very bounds that had passed the limit. By the rules I infer that the limit undid its raised bounds, and that the proof in order then met their waits and raised them again. I did not see the third search.
+
+**The calm night dropped a healthy member.** At that lap's end one member of `shared-inbox` was out of its peers' reach for over 10 s, and its cells were searched again. For about 45 s after that the leader showed no member busy, and mostly none that owed it an answer.
+
+### One proof of 5e10 states
+
+The same machines then took `stripes-flush` with 12 slots and 228 messages, with induction off and a limit of 1e11 states. One machine of 8 was cut off at about 120 s, and stayed so. This is one run.
+
+| | |
+|---|---|
+| Time | **242 s**, `safe`, for 51,778,791,719 states: 4.7 µs each |
+| The limit | 9.8 s |
+| Of one thread's speed | **42%**, against a target of 55%. One thread made 5.1e5 states a second over 17 s of its first 2e7 states, as the mean of 16 of those machines, which ranged from 2.8e5 to 7.2e5. |
+| Workers finished | all at once: no tail |
+| By activity | searching 62%, waiting 9.8%, exchanging 6.2%, idle 5.8%, host 5.8%, moving 5.1%, saving 2.3%, forming 1.8%, compiling 1.4% |
+| The kernel | user 68%, idle 13%, system 12%, taken by the host 6.4% |
+| Bytes between machines for a state | 17 |
+
+Its first 22 s made nothing that was kept: one worker prepared it, and a first proof began again. At its best it made 3.5e8 states a second.
+No second run has its digest. But the night has the same ring with 24 and 36 messages, and this count is exactly that of 36, plus 16 times their difference.
+
+## The last eighth
+
+The questions for 128 machines: what does the eighth take on the last code, calm and with an eighth of the machines and the scheduler lost? Does it end without induction?
+
+These are single runs of 89c53e75, in a row on one set of machines. Under faults, two machines of 16 were cut off at 65 s and stayed so, and the scheduler was killed 3 s later.
+
+| | with induction | the same, under faults | without induction |
+|---|---|---|---|
+| Time | **147 s** | 177 s: **1.20 times** | **Stopped at 286 s**, with `replica-chain` left. The rest took 175 s. |
+| States, and µs for each | 4.08e9, **4.6** | 4.08e9, 5.6 | 4.22e9, 8.7 |
+| The limit | 6.0 s | 6.0 s | 6.3 s |
+| Jobs ended: half, 90% | 4 s, 86 s | 4 s, 141 s | 4 s, 135 s |
+| Workers finished | all at once: no tail | likewise | none |
+| Small jobs: half, 99% | 0.47 s, 2.1 s | 0.48 s, 5.4 s | 0.48 s, 2.4 s |
+| Searching, waiting, moving, forming, idle | 76, 4.9, 4.0, 1.5, 3.5% | 74, 4.6, 3.6, 1.8, 6.7% | 86, 2.4, 2.1, 1.1, 3.1% |
+| The kernel: user, system, idle, taken by the host | 80, 10, 6.2, 3.9% | 72, 8.6, 16, 4.1% | 86, 6.3, 4.1, 3.5% |
+
+None of the 721 answers was wrong, and all 302 traces replayed. Each count and digest is that of another run. The last job with induction was `faa-revoke`, as the dearest large proof.
+
+## What stands in the way
+
+| target | measured, in one run each | |
+|---|---|---|
+| The whole night ends | stopped at 662 s, with 2 of 300 left | missed |
+| Jobs of 5e9 states among those that end | five | met |
+| 4 µs a state | 10.2; the jobs that ended 6.6; the eighth 4.6 | missed |
+| A tail of at most 15% | not reached; none in the eighth | |
+| The eighth 3 times sooner than on 0.6.0 | 147 s with induction, where 0.6.0 had not ended after 1,682 s. Without induction it does not end. | met only with induction |
+| 99% of small jobs within 2 s | 2.7 s; in the eighth 2.1 | missed |
+| 1.2 times as long under faults | 1.201, losing an eighth of the machines in place of a tenth | just missed |
+| A calm night loses no worker | One member was dropped from a group. | missed |
+| No search twice | A job past `max_states` is searched two or three times. | missed |
+| A running job says where its states come from | after 20 s | met |
+| Four in five forecasts within 3 times, at 2% | 10 of 23, on earlier code | missed |
+
+- **Two held-out jobs do not end, and no scheduler can change that.** They took 37% of the night. `replica-chain` takes 490 µs of searching for a state, and induction declines it. `gpu-inbox` with 58 slots has more states than `max_states`, where its smaller sizes in the night suggest 6e8. Neither was profiled.
+- **Searching alone takes 4.5 µs** for the 298 jobs that ended. The giants take 2.4 to 3.9, and `failback-arm`, `faa-revoke` and `duplex-credits` at depth 256 take 14 to 25.
+- **A lap's end stops a large group**: 402 members for about 60 s. That job is 44% of all waiting, and the long `duplex-credits` 14%.
+- **Moving, exchanging, saving and the host take 12%**, in every large proof alike.
+- **Small jobs** wait about 0.3 s. The slowest take 1.5 to 2.5 s of one core with no cluster at all: in their openings, and in the reference checker's confirmation of a hang.
+- **The search in order at `max_states`** keeps a verdict from depending on timing. [Four ways around it](paying-once.md#the-second-search-at-max_states-once-more) each fail. The repeat in no order has no such reason.

@@ -15,8 +15,9 @@ from harness.local import Json
 from harness.manifest import Job
 
 MOST_STATES_COUNTED_AGAIN = 20_000_000
-# By job: the states that levels or stretches have counted on a cluster.
-RECORDED: dict[str, int] = json.loads((local.BENCH / "real-night" / "counts.json").read_text())
+# By job: the states and the digest that two runs on a cluster have given.
+RECORDED: dict[str, list[object]] = json.loads(
+    (local.BENCH / "real-night" / "counts.json").read_text())
 
 
 @dataclass
@@ -29,6 +30,10 @@ class Finished:
     @property
     def was_stopped(self) -> bool:
         return bool(self.result["cause"] == "stopped" and "cancelled" in self.result["reason"])
+
+    @property
+    def is_by_induction(self) -> bool:
+        return self.result.get("method") == "induction"
 
 
 @dataclass
@@ -74,16 +79,18 @@ def check_count(done: Finished, twin: Finished, elder: Finished | None) -> tuple
         if given != local.answer(twin.result):
             return "a twin", f"gives {given}, but its twin {local.answer(twin.result)}"
         return "a twin", None if twin.trace == done.trace else "has another trace than its twin"
-    # Another build may lay out its states otherwise, and so give another digest.
-    states = done.result["states"]
-    if states == RECORDED.get(done.job.name):
-        return "the record", None
-    if elder and states == elder.result["states"]:
-        return "another build", None
-    if states > MOST_STATES_COUNTED_AGAIN:
-        known = elder.result["states"] if elder else RECORDED.get(done.job.name)
-        return "nothing", f"has {states:,} states, " + (
-            f"but an earlier run had {known:,}" if known else "which no other run confirms")
+    if done.is_by_induction:
+        return "nothing, as induction counts none", None
+    # Another build may rightly count or lay out its states otherwise. It then confirms nothing.
+    others = {"another build": elder and [elder.result["states"], elder.result["digest"]],
+              "the record": RECORDED.get(done.job.name)}
+    for source, answer in others.items():
+        if answer == list(given[1:]):
+            return source, None
+    if done.result["states"] > MOST_STATES_COUNTED_AGAIN:
+        known = next(filter(None, others.values()), None)
+        return "nothing", f"gives {given}, which no other run confirms" + (
+            f": an earlier run had {known}" if known else "")
     options = [f"--trace={done.job.trace}"] if done.job.trace else []
     due = local.answer(local.check(done.job.path, done.job.defines, "--workers=1", *options).result)
     return "a local search", None if given == due else f"gives {given}, but a local search {due}"
@@ -94,13 +101,15 @@ def judge(finished: list[Finished], earlier: list[Finished]) -> Judgement:
     def has_count(done: Finished) -> bool:
         return done.result["verdict"] == done.job.verdict and not done.was_stopped
 
-    twins = {(done.job.name, done.result["build"]): done
-             for done in reversed(earlier + finished) if has_count(done)}
-    elders = {done.job.name: done for done in earlier if has_count(done)}
+    def kin_of(done: Finished) -> tuple[str, str, bool]:
+        return done.job.name, done.result["build"], done.is_by_induction
+
+    twins = {kin_of(done): done for done in reversed(earlier + finished) if has_count(done)}
+    elders = {done.job.name: done for done in earlier if has_count(done) and not done.is_by_induction}
 
     def examine(done: Finished) -> tuple[str, list[str]]:
         name = done.job.name
-        against, miscount = (check_count(done, twins[name, done.result["build"]], elders.get(name))
+        against, miscount = (check_count(done, twins[kin_of(done)], elders.get(name))
                              if has_count(done) else ("nothing", None))
         faults = filter(None, [miscount, *faults_of(done)])
         return against, [f"job {done.result['job']}, {name}, {fault}" for fault in faults]

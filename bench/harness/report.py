@@ -99,7 +99,8 @@ class Report:
         states = sum(done.result["states"] for done in self.finished)
         stopped = sum(done.was_stopped for done in self.finished)
         ends = [self.end_s(done) for done in self.finished]
-        waits = [done.wait_s for done in self.probes if done.wait_s is not None]
+        waits = [math.inf if done.was_stopped else done.wait_s
+                 for done in self.probes if done.wait_s is not None]
         tail_from_s = self.finished_s(0.9)
         rows = {
             "Time": f"{self.seconds:.0f} s on {self.workers} workers, for {len(ends)} jobs"

@@ -18,7 +18,6 @@ from harness.manifest import Job
 from harness.record import Record
 
 LOOK_EVERY_S = 2
-LAST_PROBES_S = 20  # A small job that is still open so long after the night is cancelled.
 LOOKS_A_LINE = 5
 RUNNING_KEYS = "states", "depth", "workers", "search", "waiting", "purpose", "outlook"
 
@@ -28,7 +27,6 @@ class Run:
         self.client, self.record, self.stop_after_s = client, record, stop_after_s
         self.ids: list[str] = []  # Of the night's own jobs.
         self.over = threading.Event()
-        self.probe_ids: list[str] = []
         self.threads: list[threading.Thread] = []
 
     def beside(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
@@ -47,7 +45,7 @@ class Run:
         """A job is answered once its trace is here too."""
         start = time.monotonic()
         waiting = dict(zip(self.client.submit(user, jobs), jobs, strict=True))
-        (self.probe_ids if timed else self.ids).extend(waiting)
+        self.ids += [] if timed else waiting
         while waiting:
             for result in self.client.finished(list(waiting)):
                 trace = self.client.request(f"jobs/{result['job']}/trace") if result["has_trace"] else b""
@@ -103,11 +101,8 @@ class Run:
             thread.join()
         self.over.set()
         sender.join()
-        give_up = threading.Timer(LAST_PROBES_S, self.client.call, ["cancel", {"jobs": self.probe_ids}])
-        give_up.start()
         for thread in self.threads:
             thread.join()
-        give_up.cancel()
         if self.record.unanswered(probes=False) or self.record.unanswered(probes=True):
             sys.exit("some jobs have no answer; with --out, the same command goes on from here")
         self.record.add("end")

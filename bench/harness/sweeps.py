@@ -38,6 +38,11 @@ class Sweep:
     shape: Shape
     along: str
     is_steep: bool  # Its states grow so fast that only tiny sizes can be counted.
+    setting: str = ""  # NAME=VALUE, where one file has several protocols.
+
+    @property
+    def title(self) -> str:
+        return f"{self.name} {self.setting}".strip()
 
     @property
     def file(self) -> Path:
@@ -46,12 +51,14 @@ class Sweep:
     def counted_sizes(self) -> list[int]:
         return list(range(1, 7)) if self.is_steep and self.along != "depth" else SIZES[self.along][0]
 
-    def defines(self, size: int) -> dict[str, int]:
+    def defines(self, size: int) -> dict[str, int | str]:
         """Along `depth`, the window is wider than the ring, so the queues grow and the states need not."""
         laps = size if self.is_steep and size < 7 else 2 * size + 1
         few = 2 if self.is_steep else 5
-        return self.shape(*{"slots": (size, 2, laps), "window": (size, size, laps), "depth": (2, size, few),
-                            "length": (2, 2, size)}[self.along])
+        sizes = self.shape(*{"slots": (size, 2, laps), "window": (size, size, laps), "depth": (2, size, few),
+                             "length": (2, 2, size)}[self.along])
+        name, _, value = self.setting.partition("=")
+        return {**sizes, **({name: value} if name else {})}
 
 
 def sweeps(folder: str, names: str, shape: Shape = ring, alongs: Sequence[str] = tuple(SIZES),
@@ -71,6 +78,8 @@ SWEEPS = [
             NO_WINDOW, is_steep=True),
     *sweeps("bench/coupled-night", "faa-revoke failback-arm"),
     *sweeps("bench/coupled-night", "duplex-credits mpsc-tickets srd-reorder stripes-flush", is_steep=True),
+    *[Sweep("bench/relay", ring, "window", True, f"PUBLISH={verb}")
+      for verb in "WRITE FLUSH READ ADD".split()],
     # These differ from the examples in little but their settings.
     *sweeps("bench/wide-night", "credit-ring cursor-rewind fetch-add-tail standby-replay striped-flush",
             alongs=["slots"]),

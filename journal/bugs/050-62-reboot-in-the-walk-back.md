@@ -1,6 +1,6 @@
 # A reboot in the walk back ended a job with no trace
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 **Found by** the reader of the lists of promises and known issues (a model).
 
@@ -24,7 +24,20 @@ Its tests are `Tracing.ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain` 
 **A tester of that fix** (a model) saw it miss in seven runs of nine, on five variants of one shape: two picks and a counter. So my nine were the easy ones. The two that arrived replayed, and were rightly `minimal`.
 A cancel during a leap that missed took 20 s, and the job ended with `no_room`.
 
-**Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good. `Tracing.KnownIssueALeapEndsAWalkOfOverAThousandLevels` is expected to fail.
+**A third fix**, for the cases that were left.
 
-**No fix is complete.** Until its walk ends, the way to a violation exists only in the waypoints of the workers that searched. Copying them elsewhere takes as long as the walk, so it only moves the moment. A loss then is like a loss at the search's last level,
-and a worker with no room for the search has only guesses. A leap over more levels would need a note without the ledger's rows, and a guide whose tables do not grow with the hop; it would miss more often than the short one does.
+- A search of over 1,024 levels had no note, since its ledger was in that. The note now has the search's outcome, so a deep one needs no ledger. Its result then lists no levels. Test: `Tracing.ALeapEndsAWalkOfOverAThousandLevels`, which was expected to fail.
+- Where the beam misses, a depth-first search tries every run of the hop's length. It needs only a stack. A table of a quarter of the worker's memory spares it states that it has met, and may forget any. Test: `Tracing.ALeapFindsARunThatNoBeamDoes`, with a table of 1 KiB for 1.3 million states.
+- A state of over 32 KiB was not noted either. The note now has its hash, which is all that the depth-first search needs. Test: `Tracing.ALeapEndsAWalkWhoseStateIsTooWideToNote`.
+
+I had written that a worker with no room for the search has only guesses. It has time instead.
+Beams with random ties were weighed too. They would miss with a chance of e^-n after n times the search's work, where runs that never meet take the depth-first search once that work at most.
+
+On real processes, the first case (31 million states, depth 40,006) lost its worker of 900 MiB in the walk, which came back with 256 MiB. The job ran out of room, and ended as a `violation` with its trace 96 s after that return.
+That is one run. About 19 s of it were the leap and the replay, and we did not note which of the two searches arrived.
+
+**Cost.** The leap runs on one core, and a cancel waits for it.
+
+**Left, with no fix.** Until its walk ends, the way to a violation exists only in the waypoints of the workers that searched. Copying them elsewhere takes as long as the walk, so it only moves the moment.
+Without them, the way must be found in less memory than the states take, and no method is known that does so in polynomial time for every graph. So the leap gives up after 16 times the search's states, which can happen where runs meet very often and the table holds few of them.
+Without that limit it would always arrive, but could hold a worker for ever.

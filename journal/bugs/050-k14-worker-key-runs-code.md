@@ -1,6 +1,6 @@
 # Whoever had `worker.key` could run code on every worker, and feed any group
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 **Found by** the reader of the lists of promises and known issues (a model).
 
@@ -16,4 +16,4 @@ State: partly fixed; the rest: open
 
 **Not taken.** A secret for each group would be known to a member that is later revoked. A code on each message would cost a second pass over all states.
 
-**Left.** Whoever has `worker.key` can still join under a new name. Results then name that worker.
+**Left.** Whoever has `worker.key` can still join under a new name. Results then name that worker. [No fix exists](cluster-18-shared-worker-key.md) while workers join with no operator.

@@ -34,7 +34,7 @@ It costs states only with `nic_failures`. `cursor-rewind` keeps its verdicts wit
 
 **A third fix**, in fabric 7: a dead adapter [serves, places only some, and works on `srd` and `ud`](../late-runs.md), and a result lands until the completion of a time-out.
 
-**What is left.** The same source lets a dead adapter accept after a `close`, and use a request's words with no completion to come, or after one that `mlx5_ib_poll_sw_comp` has made up.
+**What is left.** The same source lets a dead adapter accept after a `close`, which it does only with [`dead_close = ignored`](../late-runs.md#a-close-that-is-ignored), and use a request's words with no completion to come, or after one that `mlx5_ib_poll_sw_comp` has made up.
 No verb waits for the end of that, so with those runs every ring that reuses memory after a death would be a violation, with no mend. `Assumes` names them.
 
 **Cost of the first fix.** Not measured. The `expect` lines of `cursor-rewind` and `nccl-port-failover` keep their verdicts.

@@ -11,6 +11,6 @@ That found the three violations, but [removed other runs](050-new-recalled-read-
 The wrong guess was that such a packet can always be accepted again: after a `revoke` it cannot.
 
 **Fix.** The responder keeps such reads as [orphans](../late-runs.md#orphans), apart from the packets in flight. That covers a reset, a crash, and a read that is accepted only after the error.
-No read is denied once it is sampled, as a retransmitted copy could be. `Assumes` names that.
+The copy of a read that is [sent again](../late-runs.md#a-read-that-is-sent-again) is an orphan too.
 
 **Test.** `tests/litmus/accepted-read-outlives-its-request.ring`, of which four cases were `safe`.

@@ -15,6 +15,13 @@ A checkout of Mercurial, Jujutsu or Subversion now counts too. At first the oute
 **Left.** Outside any checkout, the command may not show where a checkout begins: under one `--origin`, any two projects collide whose manifests are run by the same relative path, such as `night.json` or `ci/night.json`. So do those run by an absolute path outside the current folder.
 Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that was mended in a new checkout, with the very same files and commands. The manual promises that the second replaces the first, which is what `--origin` is for. No rule can serve both.
 
+Exactly: one user runs `nightly /ci/1/night.json --origin rings` on a broken variant, and then `nightly /ci/2/night.json --origin rings` on a correct one of the same file name. In one history those are two projects, and the report must fail.
+In the other the second is the first, mended, and the report must pass. The arguments, the files, the folders and the cluster's state are the same in both, so any program does the same in both.
+Only the user knows, and says it by the origin: the manual of 0.6.0 tells them to give each project its own.
+
+**Tried and undone** (bf8fd871). An absolute folder counted whole, so that two projects never met. The fault campaign runs one manifest from a new folder each time, as the manual allows, and a run of 100 faults then broke `reports_show_the_last_submission` 146 times.
+I had read the manual's advice to use relative paths as if it promised nothing for absolute ones.
+
 | a rule that we weighed | why not |
 |---|---|
 | Keep both if the first manifest still exists. | So does the last workspace of many CI servers, and a mended night would then never pass. Two projects in two containers would still collide. |

@@ -1,6 +1,6 @@
 # A new host name let a worker escape its revocation
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 Found by a tester of the operator's tools (a model).
 
@@ -34,17 +34,25 @@ A worker that is refused for a former id now marks its folder too. It had not, s
 **Fifth fix.** A folder got a new id and no former one if its files moved into a new folder of the same file system, or went to another and returned at a new path. That looks like a copy of a deleted original, and we had feared to shut out the sound copies of a revoked template.
 But both cases are on the revoked worker's own machine, which is what a revocation distrusts. So the former id now counts wherever the machine is the same and the last path no longer has the secret, which is one condition fewer.
 
-**Left, and open.** The same tester showed the first.
+**Sixth fix.** Three cases were left, and each came of a guess or of a fact that was not recorded.
 
-- A container's volume gets no former id if it moves to another file system while the container is renamed. That looks like a machine from an image.
-- `revoke` knows only the later ids of workers that are registered, and after a change of scheduler only the last four former ids of one that is away. Any other worker is put out, or turned away when it comes, but its results stand until its own name or id is revoked. That includes one that registers while the order is being saved. This is known from reading.
+| case | cause | fix |
+|---|---|---|
+| `revoke` missed the later ids of a worker that was no longer registered. | Only the scheduler's roster had former ids. | They are part of a worker's identity, so each result records them. The fold of the job log voids a `safe` if any is revoked, before or afterwards. The scheduler's list of lineages is gone. |
+| A container's volume moved while the container was renamed. | It was taken for a machine from an image. | Without network cards of its own, nothing shows that this is another machine. So the last id always becomes a former one, which is one condition fewer. |
+| A clone that started under its image's name shared its id. | The same name was taken for the same machine. | Other cards give another id, and the last becomes a former one. |
 
-**Left, with no fix.** A clone with its image's machine id shares its id, if its worker starts before the machine has its own name. Its folder sees another card under the old name, and later a new name. So does that of a machine which was repaired and later renamed, whose id must stay. A new id at the renaming would come too late, since the clone has by then worked under the shared one, and to revoke its name bars that.
+I had called the last impossible, since a repaired machine's id "must stay". It need not: a former id keeps it out just as well.
+So revoking such a clone no longer bars its image or the other clones. It costs this: containers from an image that holds a used folder are revoked with the worker that used it.
+
+**Left, with no fix.** A clone that starts under its image's name is revoked *with the image's worker*. Its folder sees the old name and other cards, as does that of a revoked machine whose card was replaced, and that one must stay out.
+A container with its image's name, path and machine id sees only another boot, as after any restart, so it shares the id. Both err towards revoking, and an empty folder in the image avoids both.
 A copy that is started while its original is still in place is a new worker, as is an emptied folder. The revoked name stays barred for both.
+Results of 0.6.0 record no former ids. They are voided through those only while their worker is registered, or once it has a newer result.
 
 **Cost.** None measured. An image that is made of a revoked worker's folder gives only revoked workers.
 
 The third fix shuts out three sound workers, until their folders are emptied: a copy of a revoked worker's deleted folder on another file system of its machine, a container on a clone of a revoked one's volume, and a copy at a revoked one's first path. Since the fourth, their `safe`s are searched again too, and their folders are marked.
 The saved list of workers gains up to four ids a worker, which older releases ignore.
 
-**Test.** Those of `own_secret` in log_folder_test.cc, `test_it_comes_back_only_when_the_operator_says_so`, `test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system`, and the two after that. `KnownIssueACloneThatIsNamedLateHasAnotherSecret` is expected to fail.
+**Test.** Those of `own_secret` in log_folder_test.cc, `test_it_comes_back_only_when_the_operator_says_so`, `test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system`, and the two after that. For the sixth: `ClonesThatAreNamedLateHaveSecretsOfTheirOwn`, which was expected to fail, the test after it, `test_so_is_one_that_is_no_longer_registered` and `Voiding.RevokingAnIdVoidsWhatItsWorkerSearchedUnderLaterOnesBeforeOrAfterwards`.

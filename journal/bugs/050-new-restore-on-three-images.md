@@ -1,6 +1,6 @@
 # `restore` was dropped on three old images
 
-State: partly fixed; the rest: open
+State: fixed
 
 Found by a tester of the operator's tools (a model). A revoked token worked again.
 
@@ -17,3 +17,19 @@ This compares two machines' clocks, so it can miss a word whose clock is ahead b
 
 A tester of that fix (a model) found that it holds, and that it has a cost. A `restore` on a stopped coordinator beside two that work now takes effect if those two restart before it returns, and voids the tokens. No job was seen lost.
 It cannot be told from the case above. We kept the fix, since a dropped `restore` leaves tokens and results that should be void.
+
+**Third fix, which replaces the second.** The gate tried to infer, from two machines' clocks, what the cluster was doing when the word was given. Nobody knows that later, so it is now settled at once.
+
+| when `restore` is run | it |
+|---|---|
+| The folder's coordinator serves, or the command gets an answer from the cluster that `--cluster` or `RINGCHECK_CLUSTER` names. | says that it has no effect, and leaves no word. |
+| Otherwise. | always takes effect: that coordinator answers nobody until the job log records a restore, whether a round, a proof or `rejoin` has started its etcd. |
+
+That also mends a case that nobody had listed: a word to a coordinator whose etcd ran alone was dropped once another rejoined. A word from a clock that is ahead counts as given now.
+
+**Options not taken.** To compare the word's age with the others' time in service needs no common clock, but still cannot tell the late case from the dropped one.
+To keep a word that was given beside a working cluster, for the day on which two disks are lost, would give up jobs on an order that nobody remembers.
+
+**Cost.** A command that names no cluster, or has no valid token, cannot ask. It says so, and its word then voids the tokens though the other two work.
+
+**Tests.** `test_a_restore_beside_two_that_work_never_takes_effect` and the two after it.

@@ -14,8 +14,8 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 230 | 181 | 43 (25) | 2 | 4 (3) |
-| earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
+| of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
+| earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
 
@@ -24,10 +24,11 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [a dropped `restore`](050-new-restore-on-three-images.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
-| Only a clock or the timing of faults shows it. | [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
-| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
+| It was never reproduced, or is known only from reading. | [a repeated proof](070-proof-past-max-states-is-repeated.md), [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
+| Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
+| What is left has no right answer that a test could expect. | [62](050-62-reboot-in-the-walk-back.md), [clones](050-new-renamed-host.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
 
 ## Of 0.5.0: verdicts
@@ -81,8 +82,8 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 |---|---|---|---|
 | [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | yes |
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
-| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed; the rest: open | by its case |
-| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed; the rest: open | by its case |
+| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed; the rest: no fix possible | by its case |
+| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | fixed | not its last fix |
 | [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: no fix possible | yes |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
@@ -105,7 +106,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | yes |
 | [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | yes |
 | [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | yes |
-| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes, and found a gap |
+| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: no fix possible | not its last fix |
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
 | [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
@@ -167,14 +168,14 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | fixed | not its last fix |
 | [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: no fix possible | not yet |
-| [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
+| [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | no fix possible |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
-| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes, and found a gap |
+| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: no fix possible | not its last fix |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not its last fix |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
-| [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed; the rest: open | not yet |
-| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed; the rest: open | by reading |
+| [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed; the rest: no fix possible | not yet |
+| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed; the rest: no fix possible | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
 | [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
@@ -226,8 +227,8 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | yes, and found a gap |
-| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | yes, and found a cost |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: no fix possible | not its last fix |
+| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | not its last fix |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not its last fix |
@@ -263,7 +264,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | yes |
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed; the rest: open | not yet |
-| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed; the rest: open | yes, and found a gap |
+| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed; the rest: no fix possible | not its last fix |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
 | [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | yes |
 | [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | yes |
@@ -302,6 +303,12 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | yes |
 | [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | yes |
 | [new](070-optional-end-leads-to-an-abort.md) | An end that need never come led to an `abort` that hid a hang | fixed | not its last fix |
+| [new](070-rebuilt-disk-is-of-another-cluster.md) | A rebuilt disk can count as one of another cluster | fixed | not yet |
+| [new](070-stop-with-nothing-to-lose.md) | A violation behind a dead adapter's stop can have no trace | fixed | yes |
+| [new](070-hunt-begins-again-when-it-moves.md) | A hunt begins again when it is moved or set aside | fixed | not yet |
+| [new](070-pause-of-a-busy-leader.md) | A pause of 12 s can cost a job its levels, if its leader was busy | tried and failed | |
+| [new](070-end-of-a-lap-stands-still.md) | The end of a lap stops a large group, and can lose a healthy worker | open | |
+| [new](070-proof-past-max-states-is-repeated.md) | A proof that passes `max_states` can be made twice in no order | open | |
 
 # Earlier entries
 
@@ -389,7 +396,7 @@ Those that 0.5.0 left open are also rows above, unless they are only slow, hones
 | [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | yes |
 | [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | yes |
 | [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | yes |
-| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed; the rest: open | yes |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed; the rest: no fix possible | yes |
 | [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | yes |
 | [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | yes |
 | [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | yes |
@@ -472,7 +479,7 @@ Those that 0.5.0 left open are also rows above, unless they are only slow, hones
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed; the rest: open | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed; the rest: open | not yet |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed; the rest: open | from 0.3.0 only |
-| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forgot revocations | partly fixed; the rest: open |  |
+| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forgot revocations | partly fixed; the rest: no fix possible |  |
 
 ## Found since
 

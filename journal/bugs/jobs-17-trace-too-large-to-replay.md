@@ -1,6 +1,6 @@
 # `check` wrote a trace that `replay` refused
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 Found by a review of the code (a model). A run of 28,000 wide writes gave a file of over 64 MiB.
 
@@ -24,6 +24,7 @@ literal steps, and from 2,000,000 on it packs them with zstd as they are made. S
 The story of a run keeps a record for each request, so it cannot be a stream. A packed trace tells only its first faults and last steps. That is less than 0.4.0 told of traces between 2 and 40 million
 steps. I chose the lower threshold since those took up to 3 GiB, and a violation that a small worker cannot replay is lost too.
 
-**What is left.** The file's limit stands. It now takes a run of hundreds of millions of steps with no pattern.
+**What is left, with no fix.** The file's limit stands. It now takes a run of hundreds of millions of steps with no pattern.
+Some limit must stand, since the store has a quota and a run of n free choices takes n bits to tell from the others. To keep only a seed or a search's path would tie the trace to one build. The job ends `incomplete` and names the find, so no report passes it.
 
 **Tests.** `TraceFile.APackedOneHasTheSameStepsAndNoticesDamage`, and `test_a_run_of_millions_of_literal_steps_has_a_small_trace_that_replays`.

@@ -34,8 +34,12 @@ std::string from_base64(std::string_view text) {
   return bytes;
 }
 
-std::string compress(std::string_view bytes) {
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+std::string compress(std::string_view bytes, int level) {
+  // Making a context asks the processor for its features, which a virtual machine takes long to answer.
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  if (!context) throw std::bad_alloc();
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::string frame(ZSTD_compressBound(bytes.size()), '\0');
   const size_t size = ZSTD_compress2(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size());
@@ -49,7 +53,6 @@ std::string expand(std::string_view frame, uint64_t most_bytes) {
   if (size > kMaxExpandedBytes || size > most_bytes)
     throw std::runtime_error("a stored value has a damaged header");
   std::string bytes(size, '\0');
-  // Making a context asks the processor for its features, which a virtual machine takes long to answer.
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
   if (!context) throw std::bad_alloc();

@@ -12,7 +12,9 @@ std::string to_base64(std::string_view bytes);
 std::string from_base64(std::string_view text);  // Throws std::runtime_error.
 
 // One zstd frame with a checksum. expand() throws std::runtime_error if the frame is damaged.
-std::string compress(std::string_view bytes);
+inline constexpr int kQuickCompression = 1;
+inline constexpr int kUsualCompression = 3;
+std::string compress(std::string_view bytes, int level = kUsualCompression);
 std::string expand(std::string_view frame, uint64_t most_bytes = UINT64_MAX);
 std::optional<std::string> try_expand(std::string_view frame);  // Nothing, if it is damaged.
 

@@ -4,16 +4,11 @@
 #include <unistd.h>
 
 #include <array>
-#include <filesystem>
 #include <string>
 
 namespace ringcheck {
 
-Spawned spawn_own_program(std::string_view argument, int input, int output, std::string_view sibling) {
-  std::filesystem::path program = "/proc/self/exe";
-  std::error_code unreadable;
-  if (!sibling.empty()) program = read_symlink(program, unreadable).replace_filename(sibling);
-  if (unreadable) return {0, unreadable.value()};
+Spawned spawn_own_program(std::string_view argument, int input, int output) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, input, STDIN_FILENO);
@@ -26,7 +21,7 @@ Spawned spawn_own_program(std::string_view argument, int input, int output, std:
   std::string word(argument);
   const std::array<char*, 3> arguments = {name.data(), word.data(), nullptr};
   pid_t pid = 0;
-  const int error = posix_spawn(&pid, program.c_str(), &files, &attributes, arguments.data(), environ);
+  const int error = posix_spawn(&pid, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   return {error == 0 ? pid : 0, error};

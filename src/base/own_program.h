@@ -12,9 +12,9 @@ struct Spawned {
   int error = 0;  // and then why not, as errno.
 };
 
-// `sibling` names a program in the same folder to start instead. The child gets `argument` alone, these files
+// The child gets `argument` alone, these files
 // as its standard input and output, and no other file but standard error. It has a process group of its own,
 // so Ctrl-C is left to the parent.
-Spawned spawn_own_program(std::string_view argument, int input, int output, std::string_view sibling = {});
+Spawned spawn_own_program(std::string_view argument, int input, int output);
 
 }  // namespace ringcheck

@@ -20,7 +20,7 @@ class UnlinkedFile final : public ScratchFile {
 
   ~UnlinkedFile() override {
     if (file_ >= 0) close(file_);
-    quota_.give_back(size_bytes_);
+    quota_.give_back(size_bytes_ - discarded_bytes_);
   }
 
   bool write(uint64_t offset, std::span<const char> bytes) override {
@@ -38,6 +38,21 @@ class UnlinkedFile final : public ScratchFile {
     return pread(file_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
   }
 
+  bool discard(uint64_t offset, uint64_t bytes) override {
+    if (fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                  static_cast<off_t>(bytes)) != 0)
+      return false;
+    quota_.give_back(bytes);
+    discarded_bytes_ += bytes;
+    return true;
+  }
+
+  bool reclaim(uint64_t bytes) override {
+    if (!quota_.take(bytes)) return false;
+    discarded_bytes_ -= bytes;
+    return true;
+  }
+
   void prefetch(uint64_t offset, uint64_t bytes) override {
     posix_fadvise(file_, static_cast<off_t>(offset), static_cast<off_t>(bytes), POSIX_FADV_WILLNEED);
   }
@@ -47,6 +62,7 @@ class UnlinkedFile final : public ScratchFile {
   Scratch& scratch_;
   int file_ = -1;
   uint64_t size_bytes_ = 0;
+  uint64_t discarded_bytes_ = 0;
 };
 
 class FolderScratch final : public Scratch {

@@ -17,6 +17,10 @@ class ScratchFile {
   // Both are false if the disk is full or broken.
   virtual bool write(uint64_t offset, std::span<const char> bytes) = 0;
   virtual bool read(uint64_t offset, std::span<char> bytes) = 0;
+  // Gives the room of a range back to the process's other files. False if this disk cannot.
+  virtual bool discard(uint64_t offset, uint64_t bytes) = 0;
+  // Takes room for so many discarded bytes to be written again. False if the disk is full.
+  virtual bool reclaim(uint64_t bytes) = 0;
   // Starts to fetch a range that will soon be read.
   virtual void prefetch(uint64_t /*offset*/, uint64_t /*bytes*/) {}
 };

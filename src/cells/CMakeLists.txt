@@ -1,1 +1,1 @@
-ringcheck_layer(cells rc_stretch rc_hunt)
+ringcheck_layer(cells rc_search rc_hunt)

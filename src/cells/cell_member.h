@@ -31,7 +31,6 @@ class CellMember final : public SearchMember {
   ActivityTimes time_spent() const override { return time_.spent(); }
   const std::string& failed_own_check() const override { return failed_own_check_; }
   MemberStatus status() const override;
-  std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }
   const std::optional<SearchOutcome>& outcome() const override { return outcome_; }
 
   bool has_checkpoint() const { return !shelf_.is_empty(); }

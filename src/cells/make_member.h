@@ -1,4 +1,4 @@
-// Chooses the engine of a search: levels, stretches or cells.
+// Chooses the engine of a search: levels or cells.
 #pragma once
 
 #include <memory>
@@ -9,14 +9,9 @@
 namespace ringcheck {
 
 // It depends on the variant alone. If so, the outcome is `unordered`, even if levels had to take over.
-inline bool goes_by_stretches(const MemberConfig& config) {
-  return config.limits.any_order && config.final_progress >= config.tuning.long_progress;
-}
-
-// Likewise.
 inline bool goes_by_cells(const MemberConfig& config) {
-  return config.limits.any_order && config.final_progress <= config.tuning.most_cell_progress &&
-         (goes_by_stretches(config) || !config.limits.max_depth);
+  return config.limits.any_order &&
+         (config.final_progress >= config.tuning.long_progress || !config.limits.max_depth);
 }
 
 std::unique_ptr<SearchMember> make_member(std::shared_ptr<const Model> model, MemberConfig config,

@@ -38,11 +38,10 @@ CheckDisk::CheckDisk(std::optional<uint64_t> asked_bytes) {
 }
 
 ChildRoom CheckDisk::room_for_child() const {
-  constexpr int64_t kBytesOfCode = 64 << 20;
   release_spare_memory();
   measure_memory();
   const int64_t free_bytes = memory_room_bytes() - static_cast<int64_t>(2 * memory_margin_bytes());
-  return {static_cast<uint64_t>(std::max(free_bytes - kBytesOfCode, free_bytes / 2)), scratch_folder(),
+  return {static_cast<uint64_t>(std::max<int64_t>(free_bytes, 0)), scratch_folder(),
           quota_ ? quota_->limit_bytes() : 0};
 }
 

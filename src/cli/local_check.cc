@@ -123,7 +123,8 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   PlanOptions plan{.limits = limits_of(options.max_states, options.max_depth),
                    .exhaustive = options.exhaustive,
                    .shortest_trace = options.time.shortest_trace,
-                   .second_search = !options.no_second_search};
+                   .second_search = !options.no_second_search,
+                   .induces = !options.no_induction && options.without.empty()};
   plan.proofs.switched_off = reductions_of(options).switched_off;
   if (options.chooses_steps()) {
     plan.chosen = {.engine = options.engine(),
@@ -150,7 +151,7 @@ JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const Check
 
 JobPlan::Step search_alone(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
                            ChildControl child) {
-  if (plan.name() == kCyclesName) child.room = CheckDisk(options.disk_bytes).room_for_child();
+  child.room = CheckDisk(options.disk_bytes).room_for_child();
   child.progress = [&, watch = Stopwatch()](uint64_t states) {
     progress.show_line(fmt::format("{}: {}, {} states/s", plan.name(), counted(states, "state"),
                                    with_commas(static_cast<uint64_t>(states / watch.seconds()))));

@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "job/rules/table.h"
+
 namespace ringcheck::cli {
 namespace {
 
@@ -61,10 +63,11 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
   const bool first = !shown_;
   if (!early || !keep(*early)) return;
   const Violated& violation = early->violations.at(0);
-  std::string text = fmt::format(
-      "{} a violation ({}) at depth {} after {}.",
-      plan_.name() == "survey" ? "A run of smaller sizes, repeated at yours, met" : "Random runs found",
-      name_of(violation.kind), violation.depth, duration_text(watch_.seconds()));
+  std::string text =
+      fmt::format("{} a violation ({}) at depth {} after {}.",
+                  plan_.name() == rules::kSurveyName ? "A run of smaller sizes, repeated at yours, met"
+                                                     : "Random runs found",
+                  name_of(violation.kind), violation.depth, duration_text(watch_.seconds()));
   if (first && !options_.json) {
     const TextStyle plain;
     text += "\n\n";

@@ -12,6 +12,7 @@
 #include "cli/side_by_side.h"
 #include "cli/terminal.h"
 #include "language/frontend.h"
+#include "report/induction.h"
 #include "report/ladders.h"
 #include "report/result.h"
 #include "report/stored_result.h"
@@ -44,6 +45,7 @@ CheckOptions options_of_entry(const ManifestEntry& listed, CheckOptions options)
   if (listed.states_trace) options.time.ask_for_trace(listed.limits.time.trace_asked());
   options.assumptions |= listed.limits.assumptions;
   options.exhaustive |= listed.limits.exhaustive;
+  options.no_induction |= listed.limits.no_induction;
   options.show = with_files_for(trace_name(listed), options.show);
   options.show.json = true;  // No early trace is printed.
   return options;
@@ -167,7 +169,8 @@ class LocalRun {
                                                                         : TextStyle::kRed;
       print_output(fmt::format("{} {} {:>20} {:>11}  {}\n",
                                style.paint(ink, row.standing == NightRow::kAsExpected ? "ok  " : "FAIL"),
-                               padded(row.verdict, 22), counted(row.states, "state"),
+                               padded(row.verdict, 22),
+                               states_or_induction(row.method, counted(row.states, "state")),
                                duration_text(row.seconds), printable(row.label)));
     }
     night_.rows.push_back(std::move(row));

@@ -57,7 +57,12 @@ struct Expansion {
   uint64_t sum = 0;
 };
 
-inline uint64_t sum_of(std::span<const uint64_t> words) { return std::reduce(words.begin(), words.end()); }
+uint64_t sum_of(std::span<const uint64_t> words);
+
+// g++ 12 makes a loop over single words of std::ranges::copy.
+inline void copy_words(std::span<const uint64_t> words, uint64_t* to) {
+  std::copy_n(words.data(), words.size(), to);
+}
 
 // One state can have millions of successors, or take hours. So each call stops after about a millisecond, or
 // the one step in which that time ran out, and gives at most a few hundred kilobytes. A state that no run
@@ -126,6 +131,13 @@ struct BitField {
   uint32_t shift = 0;
   uint32_t bits = 0;
 };
+
+inline uint64_t mask_of(BitField field) {
+  return field.bits == 0 ? 0 : UINT64_MAX >> (64 - field.bits) << field.shift;
+}
+inline uint64_t value_of(BitField field, const uint64_t* state) {
+  return (state[field.word] & mask_of(field)) >> field.shift;
+}
 
 class Model {
  public:

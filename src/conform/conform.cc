@@ -1,5 +1,6 @@
 // More room only adds runs. So a run with the default bounds stands. Where there is none, each default bound
-// that made a step wait is raised, and receives may come late.
+// that made a step wait is raised, and receives may come late. A search that has stalled does not wait for
+// its end with that, since its "no run" could not stand.
 #include "conform/conform.h"
 
 #include <fmt/core.h>
@@ -102,7 +103,12 @@ Answer hold_against(const Program& written, const Logs& logs, const Watcher& goe
     if (model.initial_violation())
       throw InputError(
           "error: every run of the variant begins with a violation, which `ringcheck check` shows");
-    Searched found = search(model, logs, goes_on);
+    const auto more_room = [&](const std::vector<bool>& reached) {
+      const Needs needs = needs_after(written, model.program, reached);
+      return needs.empty() ? raised : raise_bounds(written, raised, needs).value_or(raised);
+    };
+    Searched found =
+        search(model, logs, goes_on, [&](const auto& reached) { return more_room(reached) != raised; });
     if (found.end == Searched::kExplained) return confirmed(model, logs, std::move(found));
     if (found.end == Searched::kStopped) return {.searched = std::move(found)};
     if (found.end == Searched::kTooNarrow) {
@@ -112,14 +118,14 @@ Answer hold_against(const Program& written, const Logs& logs, const Watcher& goe
       if (reductions.logged_values == kMostLoggedValues)
         throw InputError("error: one step of the variant has too many events");
       reductions.logged_values *= kGrowth;
+    } else if (Bounds larger = more_room(found.reached); larger != raised) {
+      raised = std::move(larger);
     } else if (const Needs needs = needs_after(written, model.program, found.reached); needs.empty()) {
+      ensure(found.end == Searched::kNoRun, "only a whole search rules out every run");
       if (!has_left_out_runs(model.program, found.reached))
         return {.kind = Answer::kDiffers, .searched = std::move(found)};
       return {.reason = "it may take strays or late loads that were not followed",
               .searched = std::move(found)};
-    } else if (const std::optional<Bounds> larger = raise_bounds(written, raised, needs);
-               larger && *larger != raised) {
-      raised = *larger;
     } else {
       return {.reason = undecided_by(written, needs), .searched = std::move(found)};
     }

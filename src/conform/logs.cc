@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/json_limits.h"
 #include "base/printable.h"
+#include "language/families.h"
 #include "reference/fabric/names.h"
 
 namespace ringcheck::conform {
@@ -17,7 +18,6 @@ using nlohmann::json;
 constexpr size_t kMostDepth = 16;
 constexpr size_t kMostUnknownKeys = 16;  // That are named.
 
-std::string declaration_of(const std::string& name) { return name.substr(0, name.find('[')); }
 std::string subject_of(const LoggedEvent& event) { return event.qp.value_or(event.stream.value_or("")); }
 
 bool is_integer(const json& value) {
@@ -123,7 +123,7 @@ void Logs::read(const std::string& name, std::string_view text) {
       LoggedEvent event = parse_event(line, is_last, unknown_keys_);
       check_names(event);
       const uint32_t thread = thread_of(event);
-      topics_.emplace(thread, event.kind, declaration_of(subject_of(event)));
+      topics_.emplace(thread, event.kind, family_of(subject_of(event)));
       entries_[thread].push_back({std::move(event), std::move(place)});
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: error: {}", place, error.what()));
@@ -172,7 +172,7 @@ bool Logs::has(const Topic& topic) const {
 }
 
 bool Logs::cover(uint32_t thread, const LoggedEvent& event) const {
-  return has({thread, event.kind, declaration_of(subject_of(event))});
+  return has({thread, event.kind, family_of(subject_of(event))});
 }
 
 std::vector<std::string> Logs::uncovered() const {
@@ -184,15 +184,15 @@ std::vector<std::string> Logs::uncovered() const {
     const std::string& name = std::get<std::string>(ability);
     const std::string& own = program_.threads[thread].name;
     const auto is_logged = [&](const Topic& topic) {
-      return std::get<uint32_t>(topic) == thread && std::get<std::string>(topic) == declaration_of(name);
+      return std::get<uint32_t>(topic) == thread && std::get<std::string>(topic) == family_of(name);
     };
     std::string phrase =
         entries_[thread].empty()
             ? "all of " + own
             : fmt::format("{} of {} on {}",
                           std::ranges::any_of(topics_, is_logged) ? kPlurals.at(kind) : "all", own,
-                          declaration_of(name));
-    if (!has({thread, kind, declaration_of(name)}) && std::ranges::count(phrases, phrase) == 0)
+                          family_of(name));
+    if (!has({thread, kind, family_of(name)}) && std::ranges::count(phrases, phrase) == 0)
       phrases.push_back(std::move(phrase));
   }
   for (const std::string& key : unknown_keys_)

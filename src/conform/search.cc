@@ -22,12 +22,9 @@ namespace {
 
 constexpr int64_t kEventsPerFault = 8;  // A run must explain so many more to go before one with a fault less.
 constexpr size_t kMostAlternatives = 64;
-constexpr uint64_t kStatesToOptimise = 500'000;  // That can take ten seconds.
+constexpr uint64_t kStatesToOptimise = 2'000'000;  // That can take as long as half a million.
+constexpr uint64_t kStatesOfAStall = 100'000;
 constexpr uint64_t kStatesToBlame = 5'000;
-
-uint64_t total_of(const Positions& positions) {
-  return std::reduce(positions.begin(), positions.end(), uint64_t{0});
-}
 
 struct Point {
   std::vector<uint64_t> state;
@@ -48,7 +45,7 @@ class LogSearch {
     model.layout.logged.mark(mask_, 0, 0);
   }
 
-  Searched run(const Point& start, const Watcher& goes_on) {
+  Searched run(const Point& start, const Watcher& goes_on, const GivesUp& gives_up = {}) {
     found_.furthest = start.positions;
     best = start;
     meet(start.state, start, kNone, 0);
@@ -59,9 +56,13 @@ class LogSearch {
       expand(next);
       if (found_.end == Searched::kNoRun && !goes_on(links_.size(), total_of(found_.furthest)))
         found_.end = Searched::kStopped;
+      if (found_.end == Searched::kNoRun && gives_up && links_.size() > stalled_from_ + kStatesOfAStall) {
+        stalled_from_ = links_.size();
+        if (gives_up(reached())) found_.end = Searched::kStalled;
+      }
     }
     found_.states = links_.size();
-    found_.reached.assign(expander_->coverage().begin(), expander_->coverage().end());
+    found_.reached = reached();
     return std::move(found_);
   }
 
@@ -76,6 +77,8 @@ class LogSearch {
     uint32_t parent = kNone;
     StepId step = 0;
   };
+
+  std::vector<bool> reached() const { return {expander_->coverage().begin(), expander_->coverage().end()}; }
 
   void expand(const Open& from) {
     finish_batch(*expander_, expander_->take_steps(from.point.state), [&](const Expansion& part) {
@@ -101,6 +104,7 @@ class LogSearch {
       found_.alternatives.clear();
       found_.violation.reset();
       best = from;
+      stalled_from_ = links_.size();
     }
     if (positions == ends_) return finish(parent, step);
     if (other) return positions == found_.furthest ? keep(*std::move(other)) : void();
@@ -112,8 +116,7 @@ class LogSearch {
     if (!seen_.emplace(fingerprint.high, fingerprint.low).second) return;
     auto score = static_cast<int64_t>(total_of(positions));
     for (const BitField budget : model_.fault_fields())
-      score += kEventsPerFault *
-               static_cast<int64_t>(state[budget.word] >> budget.shift & ((uint64_t{1} << budget.bits) - 1));
+      score += kEventsPerFault * static_cast<int64_t>(value_of(budget, state.data()));
     open_.push_back({{score, links_.size()}, {{key_.begin(), key_.begin() + words_}, std::move(positions)}});
     std::ranges::push_heap(open_, {}, &Open::rank);
     links_.push_back({parent, step});
@@ -168,6 +171,7 @@ class LogSearch {
   std::vector<uint64_t> mask_;  // Of the model's log.
 
   Searched found_;
+  uint64_t stalled_from_ = 0;  // The states when a run last got further, or the search did not give up.
   boost::unordered_flat_set<std::pair<uint64_t, uint32_t>> seen_;
   std::deque<Link> links_;
   std::vector<Open> open_;  // A heap.
@@ -199,7 +203,8 @@ std::vector<uint32_t> suspects_at(const Point& best, const Positions& furthest, 
 
 }  // namespace
 
-Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on) {
+Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on,
+                const GivesUp& gives_up) {
   Positions ends;
   for (uint32_t thread = 0; thread < model.program.threads.size(); ++thread)
     ends.push_back(logs.of(thread).size());
@@ -208,7 +213,7 @@ Searched search(const compiler::NativeModel& model, const Logs& logs, const Watc
   {
     LogSearch whole(model, logs, ends);
     found = whole.run({{model.initial_state().begin(), model.initial_state().end()}, Positions(ends.size())},
-                      goes_on);
+                      goes_on, gives_up);
     best = std::move(whole.best);
   }
   if (found.end == Searched::kNoRun || found.end == Searched::kStopped)

@@ -1,12 +1,18 @@
 // Looks for a run of one model that has the events of some logs. For one thread at a time.
 #pragma once
 
+#include <numeric>
+
 #include "compiler/native_model.h"
 #include "conform/logs.h"
 
 namespace ringcheck::conform {
 
 using Positions = std::vector<uint32_t>;  // By thread, how many of its events a run has explained.
+
+inline uint64_t total_of(const Positions& positions) {
+  return std::reduce(positions.begin(), positions.end(), uint64_t{0});
+}
 
 // What the model can do in place of a thread's next event.
 struct Alternative {
@@ -16,7 +22,7 @@ struct Alternative {
 };
 
 struct Searched {
-  enum End : uint8_t { kExplained, kNoRun, kStopped, kTooNarrow, kLogIsFull } end = kNoRun;
+  enum End : uint8_t { kExplained, kNoRun, kStalled, kStopped, kTooNarrow, kLogIsFull } end = kNoRun;
   uint64_t states = 0;
   std::vector<StepId> path;  // If it is explained.
   std::vector<bool> reached;
@@ -31,7 +37,11 @@ struct Searched {
 // It is told the states and the most events explained so far, and gives false to end the search.
 using Watcher = std::function<bool(uint64_t states, uint64_t events)>;
 
+// It is told the points that were reached, whenever many states have explained no more.
+using GivesUp = std::function<bool(const std::vector<bool>& reached)>;
+
 // The model must have Reductions::logged_values, and keep dead values. Throws std::bad_alloc.
-Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on);
+Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on,
+                const GivesUp& gives_up);
 
 }  // namespace ringcheck::conform

@@ -16,10 +16,6 @@ namespace {
 constexpr std::array kAnswers = {"conforms", "differs", "incomplete"};
 constexpr size_t kMostShown = 4;
 
-uint64_t explained_by(const Searched& searched) {
-  return std::reduce(searched.furthest.begin(), searched.furthest.end(), uint64_t{0});
-}
-
 const Entry& stop_of(const Logs& logs, const Searched& searched, uint32_t thread) {
   return logs.of(thread)[searched.furthest[thread]];
 }
@@ -78,9 +74,9 @@ std::string answer_text(const Program& program, const Logs& logs, const Answer& 
     text =
         answer.kind == Answer::kDiffers
             ? fmt::format("differs at {}: no run of {} has more than {} of the {} events.\n", place, file,
-                          explained_by(searched), logs.size())
+                          total_of(searched.furthest), logs.size())
             : fmt::format("incomplete: {}. The best run so far has {} of the {} events, and stops at {}.\n",
-                          answer.reason, explained_by(searched), logs.size(), place);
+                          answer.reason, total_of(searched.furthest), logs.size(), place);
     text += departure_text(program, logs, searched);
   }
   if (const std::vector<std::string> phrases = logs.uncovered(); !phrases.empty())
@@ -106,7 +102,7 @@ std::string answer_json(const Program& program, const Logs& logs, const Answer& 
   const ordered_json all = {{"answer", kAnswers.at(answer.kind)},
                             {"reason", answer.reason.empty() ? ordered_json() : ordered_json(answer.reason)},
                             {"events", logs.size()},
-                            {"explained", explained_by(searched)},
+                            {"explained", total_of(searched.furthest)},
                             {"states", searched.states},
                             {"stops", stops},
                             {"not_checked", logs.uncovered()}};

@@ -78,7 +78,6 @@ void run_coordinator(const CoordinatorOptions& options) {
   TetherKeeper tethers(options.index, folder, etcd, peers, port);
   Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port, tethers,
                   {[&](LogPosition vouched) { return read_history(kept, vouched); },
-                   [&](std::string_view writes) { return read_history_with(kept, writes); },
                    [&](LogPosition entry) { return lacks_entry(etcd, entry); }});
   Replicas replicas(
       options.index, etcd, high_water,
@@ -86,7 +85,7 @@ void run_coordinator(const CoordinatorOptions& options) {
        [&](int member, const nlohmann::json& request, Duration timeout) {
          return port.call(member, "copy", request, timeout);
        },
-       [&] { return !kept.replaced().empty(); }, std::bind_front(&KeptDatabases::visit_database, &kept)});
+       [&] { return kept.has_replaced(); }, std::bind_front(&KeptDatabases::visit_database, &kept)});
   port.handle("copy", 12, [&](const nlohmann::json& request) { return replicas.answer(request); });
   const Gaps gaps(replicas, kept, [&](int member, const nlohmann::json& request, Duration timeout) {
     return port.call(member, "gaps", request, timeout);
@@ -127,7 +126,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   peers.start([&] {
     PeerStatus status = gate.status();
     status.ready = status.running && log.ready();
-    status.checking = scrubber.checking();
+    status.checking = log.checking();
     status.troubled = !log.troubles().lasting().empty();
     status.token = leadership.token();
     status.release = own_release();

@@ -11,20 +11,24 @@ struct Limits {
   uint64_t memory_bytes = uint64_t{1} << 30;
   Scratch* scratch = nullptr;
   std::function<void(uint64_t states)> progress;  // It is told often.
+  bool by_depth = false;                          // See search.cc.
 };
 
 struct Searched {
   enum End : uint8_t { kNoCycle, kCycle, kStateLimit, kNoRoom, kTooNarrow } end = kNoCycle;
   uint64_t states = 0;
-  shard::Fingerprint start{};  // Of the cycle,
-  std::vector<StepId> cycle;   // which lacks the tries that change nothing.
+  bool has_large_region = false;  // That left it no room, so a search by depth may have some.
+  shard::Fingerprint start{};     // Of the cycle,
+  std::vector<StepId> cycle;      // which lacks the tries that change nothing.
 };
 
-// Throws InputError if a step passes a limit of the language, and FailedCheck or ScratchError if memory or
-// the disk give back other bytes.
+// After kNoRoom, the steps may be left half taken, and are of no further use. Throws InputError if a step
+// passes a limit of the language, and FailedCheck or ScratchError if memory or the disk give back other
+// bytes.
 Searched search(Steps& steps, uint32_t goal, const Limits& limits);
 
-// The steps of a shortest path to a state that such a search has met. Nothing limits its memory.
-std::vector<StepId> path_to(Steps& steps, shard::Fingerprint state);
+// The steps of a shortest path to a state that such a search has met. Throws as search() does, and
+// std::bad_alloc if it has no room.
+std::vector<StepId> path_to(Steps& steps, shard::Fingerprint state, const Limits& limits);
 
 }  // namespace ringcheck::cycles

@@ -1,5 +1,6 @@
 #include "cycles/starvation.h"
 
+#include "base/memory_limit.h"
 #include "language/signals.h"
 #include "merge/fair_goals.h"
 #include "reference/trace/numbering.h"
@@ -34,9 +35,16 @@ class Finder {
     const compiler::NativeModel model(program_, {reductions}, {});
     if (model.initial_violation()) open_.clear();  // No run goes on.
     for (const uint32_t goal : std::vector(open_)) {
-      const std::unique_ptr<Steps> steps =
-          by == Starvation::kMoves ? steps_with_moves(model) : steps_with_duties(model);
-      const Searched searched = search(*steps, goal, counting_on());
+      const auto fresh_steps = by == Starvation::kMoves ? steps_with_moves : steps_with_duties;
+      std::unique_ptr<Steps> steps = fresh_steps(model);
+      Limits limits = counting_on();
+      Searched searched = search(*steps, goal, limits);
+      if (searched.has_large_region) {
+        steps = fresh_steps(model);
+        release_spare_memory();
+        limits.by_depth = true;
+        searched = search(*steps, goal, limits);
+      }
       found_.outcome.states += searched.states;
       switch (searched.end) {
         case Searched::kNoCycle:
@@ -47,9 +55,7 @@ class Finder {
           }
           break;
         case Searched::kCycle:
-          if (by == Starvation::kDuties &&
-              confirm(reductions, path_to(*steps, searched.start), searched.cycle))
-            return false;
+          if (by == Starvation::kDuties && ends_with(reductions, *steps, searched)) return false;
           break;
         case Searched::kTooNarrow:
           asked_.widths = {};
@@ -70,8 +76,15 @@ class Finder {
     return limits;
   }
 
-  bool confirm(Reductions reductions, const std::vector<StepId>& path, const std::vector<StepId>& cycle) {
-    std::optional<Trace> trace = search_cycles_along(program_, reductions, path, cycle);
+  // False if the cycle is not fair in literal steps.
+  bool ends_with(Reductions reductions, Steps& steps, const Searched& searched) {
+    std::vector<StepId> path;
+    try {
+      path = path_to(steps, searched.start, counting_on());
+    } catch (const std::bad_alloc&) {
+      return found_.lacks_room = true;
+    }
+    std::optional<Trace> trace = search_cycles_along(program_, reductions, path, searched.cycle);
     if (trace && why_misnumbered(program_, *trace).empty()) found_.outcome.trace = std::move(trace);
     return found_.outcome.trace.has_value();
   }

@@ -58,7 +58,7 @@ bool Store::holds(Name name) {
   return slice.table.holds(name.fingerprint) || is_on_disk(slice, name.fingerprint);
 }
 
-bool Store::insert(Name name) {
+bool Store::mark(Name name) {
   shard::Slice& slice = slice_for(name);
   if (slice.run && holds(name)) return false;
   const shard::Insertion insertion = slice.table.insert(name.fingerprint);
@@ -67,18 +67,24 @@ bool Store::insert(Name name) {
 }
 
 bool Store::enter(const uint64_t* state, Name name) {
-  if (!insert(name)) return false;
+  if (!mark(name)) return false;
   entered.push(state, name.fingerprint, name.progress);
   return true;
 }
 
 void Store::put_off(const uint64_t* state, Name name) {
-  if (!holds(name) && insert(as_root(name))) roots.push(state, name.fingerprint, name.progress);
+  if (!holds(name) && mark(as_root(name))) roots.push(state, name.fingerprint, name.progress);
+}
+
+bool Store::mark_root(Name name) {
+  slice_for(as_root(name)).table.erase(as_root(name).fingerprint);  // One on disk takes little memory.
+  return mark(name);
 }
 
 bool Store::enter_root(const uint64_t* state, Name name) {
-  slice_for(as_root(name)).table.erase(as_root(name).fingerprint);  // One on disk takes little memory.
-  return enter(state, name);
+  if (!mark_root(name)) return false;
+  entered.push(state, name.fingerprint, name.progress);
+  return true;
 }
 
 void Store::tidy(size_t other_bytes) {

@@ -45,6 +45,11 @@ class Store {
   // For a state that `roots` has given.
   bool enter_root(const uint64_t* state, Name name);
 
+  // As enter() and enter_root(), but the state joins no queue. Until `roots` gives more, its last are not
+  // forgotten.
+  bool mark(Name name);
+  bool mark_root(Name name);
+
   // Forgets the states that nothing in the queues can lead to, and makes room beside so many bytes of
   // others'.
   void tidy(size_t other_bytes);
@@ -52,7 +57,6 @@ class Store {
  private:
   shard::Slice& slice_for(Name name);
   bool holds(Name name);
-  bool insert(Name name);
 
   shard::Arena arena_;
   shard::PageFile file_;

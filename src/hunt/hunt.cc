@@ -72,6 +72,7 @@ bool Hunt::may_work(uint64_t searched_states) const {
   return !ended_ && (runner_.work() < free_work_ || static_cast<double>(runner_.work()) < earned);
 }
 
+// It is called only while some number of states allows more work, so `cut_` stops below twice that number.
 void Hunt::advance() {
   while (!shrinker_ && !may_work(cut_)) cut_ *= 2;
   try {

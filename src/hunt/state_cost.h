@@ -18,7 +18,6 @@ class StateCost {
     ++samples_;
   }
 
-  uint64_t samples() const { return samples_; }
   uint64_t work() const { return work_; }  // Of all samples.
   double mean() const {
     return samples_ == 0 ? 0 : static_cast<double>(work_) / static_cast<double>(samples_);

@@ -1,5 +1,4 @@
-// What a job asks of the prover, and what it is told. The prover is a program of its own, since z3 exists
-// only as a shared library, so nothing that this declares needs z3.
+// What a job asks of the prover, and what it is told.
 #pragma once
 
 #include <cstdint>
@@ -11,14 +10,11 @@
 
 namespace ringcheck::induction {
 
-inline constexpr std::string_view kProverProgram = "ringcheck-prover";
-
 struct Request {
-  std::string build;  // The prover serves only its own.
   // A proof of any one of them is a proof of the job. They are tried in order.
   std::vector<Variant> variants;
   Variant small;  // The job at sizes at which runs of the reference checker are mapped onto the counters.
-  uint64_t effort = 0;
+  uint64_t effort = 0;  // The budget of them all, with Effort::foresee().
 };
 
 struct Attempt {
@@ -33,5 +29,9 @@ struct Attempt {
 
   bool is_proof() const { return !obstacle; }
 };
+
+// A proof stands only if the runs of the small variant are mapped too. It is pure, given z3's version. The
+// static program has its own definition, which only a child process may call.
+Attempt answer(const Request& request);
 
 }  // namespace ringcheck::induction

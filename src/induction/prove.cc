@@ -74,7 +74,7 @@ void map_runs_of(const Program& small) {
   const Fabric fabric(small);
   uint64_t mapped = 0;
   for (uint64_t seed = 0; seed < kMostRunsTried && mapped < kRunsToMap; ++seed) {
-    const MappedRun::Kind kind = map_random_run(fabric, translation, seed).kind;
+    const MappedRun::Kind kind = map_run(translation, random_run(fabric, seed)).kind;
     if (kind == MappedRun::kLost)
       throw Unproved(Obstacle::kAlarm, "induction's counters lack a run, which is a bug in ringcheck");
     if (kind == MappedRun::kViolation)
@@ -100,7 +100,7 @@ void note_obstacle(Attempt& attempt, const auto& work) {
 
 Attempt prove(const Program& program, const ProofOptions& options, const std::stop_token& stop) {
   const Interruptible interruptible(stop);
-  Effort effort(options.effort);
+  Effort effort(options.effort, options.heeds_forecasts);
   Attempt attempt;
   note_obstacle(attempt,
                 [&] { attempt.controls = find_proof(program, options, effort).invariant.facts.size(); });
@@ -112,9 +112,10 @@ Attempt answer(const Request& request) {
   Attempt attempt{Obstacle::kRefused};
   for (const Variant& variant : request.variants) {
     const uint64_t spent = attempt.effort;
-    attempt = prove(build_program(variant), {.effort = request.effort - spent});
+    attempt = prove(build_program(variant), {.effort = request.effort - spent, .heeds_forecasts = true});
     attempt.effort += spent;
-    if (attempt.is_proof() || attempt.effort >= request.effort) break;
+    if (attempt.is_proof() || attempt.obstacle == Obstacle::kEffort || attempt.effort >= request.effort)
+      break;
   }
   if (!attempt.is_proof()) return attempt;
   note_obstacle(attempt, [&] {

@@ -9,15 +9,13 @@
 namespace ringcheck::induction {
 
 struct ProofOptions {
-  uint64_t effort = 1'000'000'000;  // The most that it may spend. See logic/effort.h.
+  uint64_t effort = 1'000'000'000;  // Its budget. See logic/effort.h.
+  bool heeds_forecasts = false;     // If not, it may spend just that.
   // A test turns it off, so that only the solver can reject a program.
   bool heeds_random_runs = true;
 };
 
 // Throws Interrupted.
 Attempt prove(const Program& program, const ProofOptions& options = {}, const std::stop_token& stop = {});
-
-// A proof stands only if the runs of the small variant are mapped too.
-Attempt answer(const Request& request);
 
 }  // namespace ringcheck::induction

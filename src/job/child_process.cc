@@ -53,13 +53,12 @@ struct Buffer {
 // Killed when this is destroyed.
 class Child {
  public:
-  Child(std::string_view program, const Buffer& input, const Buffer& output)
-      : program_(program), input_(input), output_(output) {}
+  Child(const Buffer& input, const Buffer& output) : input_(input), output_(output) {}
 
   // Does nothing the second time.
   void spawn() {
     if (std::exchange(spawned_, true)) return;
-    const Spawned child = spawn_own_program(kChildArgument, input_.file, output_.file, program_);
+    const Spawned child = spawn_own_program(kChildArgument, input_.file, output_.file);
     pid_ = child.pid;
     spawn_error_ = child.error;
   }
@@ -131,7 +130,6 @@ class Child {
   }
 
  private:
-  std::string_view program_;
   const Buffer& input_;
   const Buffer& output_;
   WorkTime* const time_ = WorkTime::of_this_thread();
@@ -223,8 +221,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
 
 }  // namespace
 
-std::string call_child(std::string_view what, std::string_view request, const ChildControl& control,
-                       std::string_view program) {
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control) {
   std::string fate = "could not be given its input";
   bool crashed = false;
   for (int tries = 0; tries < kTries; ++tries) {
@@ -232,7 +229,7 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
     const Buffer input;
     const Buffer output;
     if (!write_request(input.file, request)) continue;
-    Child child(program, input, output);
+    Child child(input, output);
     watch(child, what, control);
     if (child.succeeded()) {
       if (std::optional<std::string> reply = read_message(output.file)) return *std::move(reply);
@@ -242,8 +239,7 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
     fate = child.fate();
     crashed = child.crashed();
   }
-  const std::string why =
-      fmt::format("{} failed {} times: {} {}", what, kTries, program.empty() ? "its process" : program, fate);
+  const std::string why = fmt::format("{} failed {} times: its process {}", what, kTries, fate);
   if (crashed) throw ChildFailed(why);
   throw ChildKilled(why);
 }

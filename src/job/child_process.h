@@ -62,10 +62,9 @@ struct ChildControl {
   std::function<void(uint64_t count)> progress = {};  // It is told what the child gives tell_parent().
 };
 
-// Starts this program again, or that one beside it, and waits for its reply. Throws ChildFailed, in a
+// Starts this program again, and waits for its reply. Throws ChildFailed, in a
 // sentence that starts with `what`, if the child needs too much memory, keeps dying, or is told to stop.
 // SIGCHLD must not be ignored. Its processor time counts towards the calling thread's WorkTime. Thread-safe.
-std::string call_child(std::string_view what, std::string_view request, const ChildControl& control,
-                       std::string_view program = {});
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control);
 
 }  // namespace ringcheck

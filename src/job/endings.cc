@@ -1,8 +1,10 @@
 // The verdicts that a Stage can give.
 #include <fmt/format.h>
 
+#include "base/failed_check.h"
 #include "job/stage.h"
 #include "language/held_clocks.h"
+#include "language/length/length.h"
 
 namespace ringcheck {
 namespace {
@@ -56,7 +58,10 @@ Needs Stage::needs_after(const SearchOutcome& outcome) const {
 }
 
 JobVerdict Stage::for_job(JobVerdict verdict) const {
-  verdict.job = job;
+  verdict.job = facts.fixed ? submitted : job;
+  if (facts.fixed) {
+    verdict.length = {.parameter = length_name(*submitted), .searched = facts.fixed->length, .skipped = true};
+  }
   verdict.reductions = due_.compile.reductions;
   verdict.raised = facts.room.raised;
   if (verdict.length && verdict.length->searched && !facts.open.empty()) verdict.length->skipped = true;
@@ -150,6 +155,7 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
   if (facts.phase == Facts::Phase::kLastResort) recall_too_large(verdict, facts);
   if (lists_kinds() && verdict.is(Verdict::kViolation) && outcome.cause == Cause::kNone)
     doubt_other_kinds(verdict);
+  check_own_work(!facts.fixed || !verdict.is(Verdict::kSafe), "one length was to speak for all");
   if (!verdict.induction) verdict.induction = facts.induction;
   if (facts.near_wrap && verdict.is(Verdict::kSafe) && !has_met_each_wrap(verdict)) {
     verdict.withhold(
@@ -157,6 +163,8 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
         "no run has a violation, but none is long enough for its counters to wrap, where they fail");
   }
   if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;
+  if (facts.survey_of_fixed && facts.survey_of_fixed->violation && verdict.is(Verdict::kIncomplete))
+    verdict.survey = {.violation = facts.survey_of_fixed->violation};
   if (facts.near_wrap && verdict.is(Verdict::kIncomplete))
     (verdict.survey ? *verdict.survey : verdict.survey.emplace()).near_wrap = facts.near_wrap;
   if (!verdict.is(Verdict::kIncomplete)) return verdict;

@@ -1,5 +1,9 @@
 #include "job/errands.h"
 
+#include <algorithm>
+#include <array>
+#include <tuple>
+
 #include "base/error.h"
 #include "base/interruption.h"
 #include "base/memory_limit.h"
@@ -12,17 +16,17 @@
 #include "job/sizes/survey.h"
 #include "job/threads.h"
 #include "language/frontend.h"
+#include "merge/dead/recent_prospects.h"
 #include "merge/parts.h"
 #include "report/weakenings.h"
 
 namespace ringcheck {
 namespace {
 
-// All that a child needs to build the program of a search.
+// All that a child needs to build a program.
 struct Recipe {
   Variant variant;
   uint32_t part = kNone;
-  Reductions reductions;
 
   Program build() const {
     Program whole = build_program(variant);
@@ -30,233 +34,173 @@ struct Recipe {
   }
 };
 
-Recipe recipe_of(const Search& search) {
-  return {search.program->variant, search.part, search.compile.reductions};
+Recipe recipe_of(const Search& search) { return {search.program->variant, search.part}; }
+
+struct Refusal {
+  std::string why;
+};
+template <class T>
+using OrRefusal = std::variant<T, Refusal>;
+
+template <class T>
+T unless_refused(OrRefusal<T> reply) {
+  if (const auto* refusal = std::get_if<Refusal>(&reply)) throw InputError(refusal->why);
+  return std::get<T>(std::move(reply));
 }
 
-struct CodeRequest {
-  Recipe program;
-  CodeEffort effort{};
-};
-
-struct CodeReply {
-  std::string object;
-  std::string refusal;
-};
-
-struct ReplayRequest {
-  Variant written;
-  Recipe program;
-  FoundViolation found;
-};
-
-struct EndlessRequest {
-  Variant written;
-  std::string bound;
-};
-
-struct PilotRequest {
-  Variant written;
-  Bounds raised;
-};
-
-struct QueuesRequest {
-  Recipe program;
-};
-
-struct WeighingRequest {
-  Recipe program;
-};
-
-struct PriceRequest {
-  Recipe program;
-};
-
-struct WrapRequest {
-  Variant written;
-};
-
-struct SurveyRequest {
-  Variant written;
-};
-
-struct InductionRequest {
-  Variant written;
-  Induction proof;
-};
-
-struct SampleRequest {
-  Variant variant;
-  uint32_t depth = 0;
-  std::optional<Variant> only;
-};
-
-struct SearchRequest {
-  Variant written;
-  Recipe program;
-  CompileOptions compile;
-  SearchLimits limits;
-};
-
-struct NumberedRequest {
-  Recipe program;
-  SearchLimits limits;
-};
-
-struct ConfirmRequest {
-  Variant variant;
-  std::vector<uint32_t> points;
-};
-
-struct ProfileRequest {
-  Variant variant;
-};
-
-using ProfileReply = std::variant<Profile, std::string>;  // Or why there is none.
-
-struct PassRequest {
-  Variant variant;
-  Profile sample;
-};
-
-using ChildRequest =
-    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
-                 PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest, ConfirmRequest,
-                 QueuesRequest, PriceRequest, SurveyRequest, WrapRequest, InductionRequest>;
-
-CodeReply reply_to(const CodeRequest& request) {
-  const Program program = request.program.build();
-  try {
-    return {.object = generate_code(program, request.program.reductions, request.effort)};
-  } catch (const InputError& error) {
-    return {.refusal = error.what()};
-  }
+OrRefusal<std::string> code_of(const Program& program, Reductions reductions, CodeEffort effort) try {
+  return generate_code(program, reductions, effort);
+} catch (const InputError& error) {
+  return Refusal{error.what()};
 }
 
-Replayed reply_to(const ReplayRequest& request) {
-  return replay_found(build_program(request.written), request.program.build(), request.program.reductions,
-                      request.found);
+bool is_endless_or_refused(const Variant& written, const std::string& bound) try {
+  return is_endless(build_program(written), bound);
+} catch (const InputError&) {
+  return true;  // A run passes a limit of the language, so the job is not safe either.
 }
 
-bool reply_to(const EndlessRequest& request) {
-  try {
-    return is_endless(build_program(request.written), request.bound);
-  } catch (const InputError&) {
-    return true;  // A run passes a limit of the language, so the job is not safe either.
-  }
+// The proof needs the prospects that the weighing has just found.
+std::pair<WeighedMarks, RecentProspects> marks_and_prospects(const Program& program, Reductions proof) {
+  return {weigh_marks(program, proof), recent_prospects()};
 }
 
-Piloted reply_to(const PilotRequest& request) {
-  return fly_pilot(build_program(request.written), request.raised);
+uint64_t price_of_states(const Recipe& program, Reductions reductions) try {
+  constexpr uint64_t kWorkOfPricing = 100'000'000;  // Ten times as much changes the price by under a tenth.
+  const CountedLevels levels =
+      count_levels(*compile(program.build(), {reductions}), {.work = kWorkOfPricing});
+  return levels.work / levels.states + 1;
+} catch (const InputError&) {
+  return 1;  // The search will meet that limit of the language too.
 }
 
-QueueWidths reply_to(const QueuesRequest& request) {
-  return measure_queues(request.program.build(), request.program.reductions);
+std::vector<uint8_t> sampled_points(const Program& program, uint32_t depth,
+                                    const std::optional<Variant>& only) {
+  return only ? sample_points(program, build_program(*only)) : sample_points(program, depth);
 }
 
-WeighedMarks reply_to(const WeighingRequest& request) {
-  return weigh_marks(request.program.build(), request.program.reductions);
-}
-
-uint64_t reply_to(const PriceRequest& request) {
-  constexpr uint64_t kWorkOfPricing = 1'000'000'000;
-  try {
-    const auto model = compile(request.program.build(), {request.program.reductions});
-    const CountedLevels levels = count_levels(*model, {.work = kWorkOfPricing});
-    return levels.work / levels.states + 1;
-  } catch (const InputError&) {
-    return 1;  // The search will meet that limit of the language too.
-  }
-}
-
-std::optional<SmallerViolation> reply_to(const WrapRequest& request) {
-  return violation_near_wrap(build_program(request.written));
-}
-
-Survey reply_to(const SurveyRequest& request) { return survey_sizes(build_program(request.written)); }
-
-Confirmed reply_to(const InductionRequest& request) {
-  return confirm_induction(build_program(request.written), request.proof);
-}
-
-std::vector<uint8_t> reply_to(const SampleRequest& request) {
-  const Program program = build_program(request.variant);
-  return request.only ? sample_points(program, build_program(*request.only))
-                      : sample_points(program, request.depth);
-}
-
-SmallOutcome reply_to(const SearchRequest& request) {
-  try {
-    const Program program = request.program.build();
-    SearchOutcome outcome = search_on_threads(compile(program, request.compile), {.limits = request.limits});
-    if (outcome.violation && request.limits.traces &&
-        !replay_found(build_program(request.written), program, request.compile.reductions, *outcome.violation)
-             .violation) {
-      return {};
-    }
-    return outcome;
-  } catch (const InputError&) {
+SmallOutcome small_search(const Variant& written, const Recipe& searched, const CompileOptions& options,
+                          const SearchLimits& limits) try {
+  const Program program = searched.build();
+  SearchOutcome outcome = search_on_threads(compile(program, options), {.limits = limits});
+  if (outcome.violation && limits.traces &&
+      !replay_found(build_program(written), program, options.reductions, *outcome.violation).violation) {
     return {};
-  } catch (const std::bad_alloc&) {
-    return SearchOutcome{.cause = Cause::kNoRoom};
   }
+  return outcome;
+} catch (const InputError&) {
+  return {};
+} catch (const std::bad_alloc&) {
+  return SearchOutcome{.cause = Cause::kNoRoom};
 }
 
-SearchOutcome reply_to(const NumberedRequest& request) {
-  return search_numbered(request.program.build(), request.program.reductions, request.limits);
+OrRefusal<Profile> profile_of(const Variant& variant) try {
+  return profile_states(build_program(variant));
+} catch (const InputError& error) {
+  return Refusal{error.what()};
 }
 
-UnconfirmedPoints reply_to(const ConfirmRequest& request) {
-  return find_unconfirmed(build_program(request.variant), request.points);
-}
-
-ProfileReply reply_to(const ProfileRequest& request) {
-  try {
-    return profile_states(build_program(request.variant));
-  } catch (const InputError& error) {
-    return error.what();
-  }
-}
-
-std::optional<uint64_t> reply_to(const PassRequest& request) {
+std::optional<uint64_t> fewer_states_to_pass(const Variant& variant, const Profile& sample) try {
   constexpr uint64_t kLeastGain = 2;
-  try {
-    return states_to_pass(build_program(request.variant), request.sample, request.sample.states / kLeastGain);
-  } catch (const InputError&) {
-    return {};
+  return states_to_pass(build_program(variant), sample, sample.states / kLeastGain);
+} catch (const InputError&) {
+  return {};
+}
+
+// A request is the number of a function, and then its arguments. A program goes as its recipe.
+template <class T>
+using Sent = std::conditional_t<std::is_same_v<T, const Program&>, Recipe, std::decay_t<T>>;
+
+template <class T>
+decltype(auto) received(Sent<T>& argument) {
+  if constexpr (std::is_same_v<T, const Program&>) {
+    return argument.build();
+  } else {
+    return std::move(argument);
   }
 }
 
-CyclesJudged reply_to(const CycleRequest& request) { return judge_cycles(request); }
+using Answer = std::string (*)(wire::Reader& arguments);
+size_t number_of(Answer answer);
 
-std::string reply_to_bytes(std::string_view request) {
-  return std::visit([](const auto& chosen) { return wire::encode(reply_to(chosen)); },
-                    wire::decode<ChildRequest>(request).value());
+template <auto kFunction>
+struct ChildCall;
+
+template <class Result, class... Parameters, Result (*kFunction)(Parameters...)>
+struct ChildCall<kFunction> {
+  static std::string request(const Sent<Parameters>&... arguments) {
+    return wire::encode(number_of(answer), arguments...);
+  }
+
+  static std::string answer(wire::Reader& reader) {
+    std::tuple<Sent<Parameters>...> arguments;
+    std::apply(reader, arguments);
+    ensure(reader.ok(), "a child's request is whole");
+    return wire::encode(
+        std::apply([](auto&... each) { return kFunction(received<Parameters>(each)...); }, arguments));
+  }
+
+  static Result result(std::string_view reply) { return wire::decode<Result>(reply).value(); }
+};
+
+template <auto... kFunctions>
+constexpr std::array<Answer, sizeof...(kFunctions)> kAnswersOf = {ChildCall<kFunctions>::answer...};
+
+// All that a child can be asked.
+constexpr auto kAnswers =
+    kAnswersOf<code_of, replay_found, is_endless_or_refused, fly_pilot, measure_queues, marks_and_prospects,
+               price_of_states, sampled_points, violation_near_wrap, survey_sizes, induction::answer,
+               confirm_induction, judge_cycles, search_numbered, small_search, find_unconfirmed, profile_of,
+               fewer_states_to_pass>;
+
+size_t number_of(Answer answer) { return std::ranges::find(kAnswers, answer) - kAnswers.begin(); }
+
+std::string reply_to(std::string_view request) {
+  wire::Reader reader(request);
+  size_t number = 0;
+  reader(number);
+  return kAnswers.at(number)(reader);
 }
 
-std::string bytes_of(const ChildRequest& request) { return wire::encode(request); }
+// What a child process is sent.
+struct ChildBrief {
+  std::string request;
+  RecentProspects prospects;
+};
+
+std::string brief_of(const std::string& request) {
+  return wire::encode(ChildBrief{request, recent_prospects()});
+}
+
+std::string reply_to_brief(std::string_view bytes) {
+  ChildBrief brief = wire::decode<ChildBrief>(bytes).value();
+  inherit_prospects(std::move(brief.prospects));
+  return reply_to(brief.request);
+}
+
+template <auto kFunction>
+auto ask_child(const std::optional<ChildControl>& control, std::string_view what, const auto&... arguments) {
+  const std::string request = ChildCall<kFunction>::request(arguments...);
+  return ChildCall<kFunction>::result(control ? call_child(what, brief_of(request), *control)
+                                              : reply_to(request));
+}
 
 // The searches of one job run the same code, so it is compiled once for all of them.
-CodeSource code_from_child(const Recipe& program, const ChildControl& control) {
+CodeSource code_from_child(const Search& search, const ChildControl& control) {
   const auto code = [&](CodeEffort effort) {
-    return SharedReply::to("compiling the variant", bytes_of(CodeRequest{program, effort}));
+    return SharedReply::to("compiling the variant",
+                           ChildCall<code_of>::request(recipe_of(search), search.compile.reductions, effort));
   };
   return [quick = code(CodeEffort::kQuickToCompile), optimised = code(CodeEffort::kQuickToRun),
           control](CodeEffort effort) {
     // A search can do without optimised code, so that never waits long.
-    const std::string bytes =
-        effort == CodeEffort::kQuickToRun ? optimised->get({control.stop}) : quick->get(control);
-    CodeReply reply = wire::decode<CodeReply>(bytes).value();
-    if (!reply.refusal.empty()) throw InputError(reply.refusal);
-    return std::move(reply.object);
+    return unless_refused(ChildCall<code_of>::result(effort == CodeEffort::kQuickToRun
+                                                         ? optimised->get({control.stop}, brief_of)
+                                                         : quick->get(control, brief_of)));
   };
 }
 
 }  // namespace
-
-std::string Errands::ask(std::string_view what, const std::string& request) const {
-  return control_ ? call_child(what, request, *control_) : reply_to_bytes(request);
-}
 
 template <typename Ask>
 auto Errands::unless_too_large(const Ask& ask) const -> decltype(ask()) {
@@ -279,76 +223,69 @@ auto Errands::unless_cut_short(const Ask& ask) const -> decltype(ask()) {
 }
 
 Replayed Errands::replay(const Search& search, const FoundViolation& found) const {
-  const ReplayRequest request{search.written->variant, recipe_of(search), found};
-  return wire::decode<Replayed>(ask("replaying it", bytes_of(request))).value();
+  return ask_child<replay_found>(control_, "replaying it", Recipe{search.written->variant}, recipe_of(search),
+                                 search.compile.reductions, found);
 }
 
 bool Errands::is_endless(const Variant& written, const std::string& bound) const {
-  return wire::decode<bool>(ask("trying a bound", bytes_of(EndlessRequest{written, bound}))).value();
+  return ask_child<is_endless_or_refused>(control_, "trying a bound", written, bound);
 }
 
 Piloted Errands::fly_pilot(const Variant& written, const Bounds& raised) const {
-  return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
+  return ask_child<ringcheck::fly_pilot>(control_, "sizing the queues", Recipe{written}, raised);
 }
 
-QueueWidths Errands::measure_queues(const Search& search) const {
-  return wire::decode<QueueWidths>(ask("sizing the queues", bytes_of(QueuesRequest{recipe_of(search)})))
-      .value();
+QueueWidths Errands::measure_queues(const Search& search, uint64_t states) const {
+  return ask_child<ringcheck::measure_queues>(control_, "sizing the queues", recipe_of(search),
+                                              search.compile.reductions, states);
 }
 
 WeighedMarks Errands::weigh_marks(const Search& proof) const {
-  return wire::decode<WeighedMarks>(ask("preparing a proof", bytes_of(WeighingRequest{recipe_of(proof)})))
-      .value();
+  auto [marks, prospects] = ask_child<marks_and_prospects>(control_, "preparing a proof", recipe_of(proof),
+                                                           proof.compile.reductions);
+  inherit_prospects(std::move(prospects));
+  return marks;
 }
 
 uint64_t Errands::price_states(const Search& search) const {
-  const PriceRequest request{recipe_of(search)};
-  return wire::decode<uint64_t>(ask("sampling the states", bytes_of(request))).value();
+  return ask_child<price_of_states>(control_, "sampling the states", recipe_of(search),
+                                    search.compile.reductions);
 }
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth,
-                                            std::optional<Variant> only) const {
-  return wire::decode<std::vector<uint8_t>>(
-             ask("sampling runs", bytes_of(SampleRequest{variant, depth, std::move(only)})))
-      .value();
+                                            const std::optional<Variant>& only) const {
+  return ask_child<sampled_points>(control_, "sampling runs", Recipe{variant}, depth, only);
 }
 
 std::optional<SmallerViolation> Errands::try_near_wrap(const Variant& written) const {
-  return wire::decode<std::optional<SmallerViolation>>(
-             ask("trying counters near their wrap", bytes_of(WrapRequest{written})))
-      .value();
+  return ask_child<violation_near_wrap>(control_, "trying counters near their wrap", Recipe{written});
 }
 
 Survey Errands::survey(const Variant& written) const {
-  return wire::decode<Survey>(ask("trying smaller sizes", bytes_of(SurveyRequest{written}))).value();
+  return ask_child<survey_sizes>(control_, "trying smaller sizes", Recipe{written});
 }
 
 induction::Attempt Errands::induce(const induction::Request& request) const {
-  return wire::decode<induction::Attempt>(call_child("the proof by induction", wire::encode(request),
-                                                     control_.value_or(ChildControl()),
-                                                     induction::kProverProgram))
-      .value();
+  return ask_child<induction::answer>(control_, "the proof by induction", request);
 }
 
 Confirmed Errands::confirm(const Variant& written, const Induction& proof) const {
-  return wire::decode<Confirmed>(
-             ask("checking the proof by induction", bytes_of(InductionRequest{written, proof})))
-      .value();
+  return ask_child<confirm_induction>(control_, "checking the proof by induction", Recipe{written}, proof);
 }
 
 CyclesJudged Errands::judge_cycles(CycleRequest request) const {
   if (control_) request.room = control_->room;
-  return wire::decode<CyclesJudged>(ask("the search for fair cycles", bytes_of(request))).value();
+  return ask_child<ringcheck::judge_cycles>(control_, "the search for fair cycles", request);
 }
 
 SearchOutcome Errands::search_numbered(const Search& search) const {
-  const NumberedRequest request{recipe_of(search), search.limits};
-  return wire::decode<SearchOutcome>(ask("the search with sequence numbers", bytes_of(request))).value();
+  return ask_child<ringcheck::search_numbered>(control_, "the search with sequence numbers",
+                                               recipe_of(search), search.compile.reductions, search.limits);
 }
 
 SmallOutcome Errands::search_or_fail(const Search& search) const {
-  const SearchRequest request{search.written->variant, recipe_of(search), search.compile, search.limits};
-  return wire::decode<SmallOutcome>(ask("searching it with other settings", bytes_of(request))).value();
+  return ask_child<small_search>(control_, "searching it with other settings", search.written->variant,
+                                 recipe_of(search), search.compile, search.limits);
 }
 
 SmallOutcome Errands::search(const Search& search) const {
@@ -358,16 +295,13 @@ SmallOutcome Errands::search(const Search& search) const {
 std::optional<UnconfirmedPoints> Errands::find_unconfirmed(const Variant& variant,
                                                            const std::vector<uint32_t>& points) const {
   return unless_too_large([&] {
-    return wire::decode<UnconfirmedPoints>(
-        ask("confirming its coverage", bytes_of(ConfirmRequest{variant, points})));
+    return std::optional(
+        ask_child<ringcheck::find_unconfirmed>(control_, "confirming its coverage", Recipe{variant}, points));
   });
 }
 
 Profile Errands::profile_or_fail(const Variant& variant) const {
-  ProfileReply reply =
-      wire::decode<ProfileReply>(ask("sampling the states", bytes_of(ProfileRequest{variant}))).value();
-  if (const auto* refusal = std::get_if<std::string>(&reply)) throw InputError(*refusal);
-  return std::get<Profile>(std::move(reply));
+  return unless_refused(ask_child<profile_of>(control_, "sampling the states", variant));
 }
 
 std::optional<Profile> Errands::profile(const Variant& variant) const {
@@ -381,11 +315,10 @@ std::optional<Profile> Errands::profile(const Variant& variant) const {
 std::vector<CheaperSetting> Errands::cheaper_settings(const Program& program, const Profile& profile) const {
   std::vector<CheaperSetting> cheaper;
   for (const auto& [name, value] : strengthenings_of(program)) {
-    PassRequest request{program.variant, profile};
-    request.variant.defines[name] = value;
-    const std::optional<uint64_t> states = unless_cut_short([&] {
-      return wire::decode<std::optional<uint64_t>>(ask("sampling the states", bytes_of(request))).value();
-    });
+    Variant stronger = program.variant;
+    stronger.defines[name] = value;
+    const std::optional<uint64_t> states = unless_cut_short(
+        [&] { return ask_child<fewer_states_to_pass>(control_, "sampling the states", stronger, profile); });
     if (states) cheaper.push_back({name, value, *states});
   }
   return cheaper;
@@ -413,7 +346,7 @@ std::vector<ReductionOff> Errands::reductions_off(std::span<const Program> progr
 std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control) {
   try {
     const Interruptible analysis(control.stop);
-    return compile(*search.program, search.compile, code_from_child(recipe_of(search), control));
+    return compile(*search.program, search.compile, code_from_child(search, control));
   } catch (const Interrupted&) {
     throw ChildFailed("analysing the variant was stopped");
   }
@@ -439,9 +372,10 @@ void explain_cost(JobVerdict& verdict, const Errands& errands) {
 
 void test_children() {
   const Variant least{{{"test.ring", "fabric { } host h { mem x: 0..1; } process p on h { x = 1; }"}}};
-  call_child("compiling a test variant", bytes_of(CodeRequest{{least}}), {});
+  call_child("compiling a test variant",
+             wire::encode(ChildBrief{ChildCall<code_of>::request({least}, {}, {})}), {});
 }
 
-void serve_job_child() { serve_as_child(reply_to_bytes); }
+void serve_job_child() { serve_as_child(reply_to_brief); }
 
 }  // namespace ringcheck

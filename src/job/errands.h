@@ -31,17 +31,17 @@ class Errands {
   Replayed replay(const Search& search, const FoundViolation& found) const;
   bool is_endless(const Variant& written, const std::string& bound) const;
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
-  QueueWidths measure_queues(const Search& search) const;
+  QueueWidths measure_queues(const Search& search, uint64_t states = UINT64_MAX) const;
   WeighedMarks weigh_marks(const Search& proof) const;
   uint64_t price_states(const Search& search) const;  // As Expansion::work, in its first levels.
   // `only` is the variant at the one length to sample, if there is such.
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth,
-                                     std::optional<Variant> only = {}) const;
+                                     const std::optional<Variant>& only = {}) const;
 
   // These take as long as a search.
   std::optional<SmallerViolation> try_near_wrap(const Variant& written) const;
   Survey survey(const Variant& written) const;
-  induction::Attempt induce(const induction::Request& request) const;  // It always runs in a child.
+  induction::Attempt induce(const induction::Request& request) const;
   Confirmed confirm(const Variant& written, const Induction& proof) const;
   CyclesJudged judge_cycles(CycleRequest request) const;
   SearchOutcome search_numbered(const Search& search) const;
@@ -68,7 +68,6 @@ class Errands {
   std::vector<ReductionOff> reductions_off(std::span<const Program> programs, Reductions reductions) const;
 
  private:
-  std::string ask(std::string_view what, const std::string& request) const;
   template <typename Ask>
   auto unless_too_large(const Ask& ask) const -> decltype(ask());
   template <typename Ask>

@@ -58,6 +58,12 @@ struct AnyLength {
   std::string before;  // The Facts that it goes back to.
 };
 
+// A job whose length is `any` is hunted with a number in its place.
+struct FixedLength {
+  int64_t length = 0;
+  std::string before;  // The Facts that it goes back to.
+};
+
 struct Facts {
   enum class Phase : uint8_t {
     kChosen,
@@ -85,6 +91,8 @@ struct Facts {
   std::optional<DueHunt> hunt;
   bool has_tried_any = false;
   std::optional<AnyLength> any;
+  std::optional<FixedLength> fixed;
+  std::optional<Survey> survey_of_fixed;  // Once that has found nothing.
   bool has_sized_forms = false;
   std::optional<Induction> induction;  // An attempt that has failed.
 

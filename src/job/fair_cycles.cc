@@ -24,6 +24,7 @@ constexpr uint64_t kMostStatesBesideProof = 200'000;
 constexpr uint64_t kMostBytesBesideProof = uint64_t{32} << 20;
 // The reference checker sees so many in less time than it takes to compile a variant.
 constexpr uint64_t kStatesOfOpening = 5'000;
+constexpr uint64_t kBytesOfCode = 96 << 20;  // With what its parent claims ahead of it.
 
 CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
   CyclesJudged open;
@@ -68,8 +69,10 @@ cycles::Starvation search_for_cycle(const Program& searched, const CycleRequest&
   DiskQuota quota(request.room.disk_bytes);
   const std::unique_ptr<Scratch> scratch =
       request.room.disk_bytes == 0 ? nullptr : scratch_in(request.room.folder, quota);
+  const uint64_t free_bytes = request.room.memory_bytes;
+  const uint64_t memory_bytes = free_bytes - std::min(kBytesOfCode, free_bytes / 3 * 2);
   return cycles::find_starvation(searched, request.reductions, request.is_safe_with_any_room,
-                                 {request.max_states, request.room.memory_bytes, scratch.get(), tell_parent});
+                                 {request.max_states, memory_bytes, scratch.get(), tell_parent});
 }
 
 CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
+#include "compiler/narrow_first.h"
 #include "compiler/profile/fullness.h"
 #include "compiler/walk/dice.h"
 #include "job/filling_runs.h"
@@ -32,8 +33,9 @@ constexpr uint64_t kStepsPerNewState = 4;
 
 class PilotRuns {
  public:
-  explicit PilotRuns(const Model& model)
+  PilotRuns(const Model& model, uint64_t least_work)
       : model_(model),
+        least_work_(least_work),
         expander_(model.expander()),
         initial_(model.initial_state().begin(), model.initial_state().end()) {}
 
@@ -51,6 +53,7 @@ class PilotRuns {
 
   bool is_large() const { return !has_run_dry_ && seen_.size() * kStepsPerNewState > steps_; }
   bool met_violation() const { return met_violation_; }
+  bool is_void() const { return expander_->coverage()[Points::kTooNarrow] != 0; }
 
  private:
   using Words = std::vector<uint64_t>;
@@ -66,8 +69,9 @@ class PilotRuns {
 
   bool has_work() const {
     const bool lacks_steps = filling_.steps < kStepsPerPlace * filling_.most;
-    const uint64_t twice = std::max(2 * filling_.grew_at, kLeastPilotWork);
-    return filling_.work < (lacks_steps ? std::max(twice, kMostPilotWork) : std::min(twice, kMostPilotWork));
+    const uint64_t twice = std::max(2 * filling_.grew_at, least_work_);
+    return !is_void() &&
+           filling_.work < (lacks_steps ? std::max(twice, kMostPilotWork) : std::min(twice, kMostPilotWork));
   }
 
   // It ends a while after the queue last grew, or where each step leads back into it.
@@ -109,6 +113,7 @@ class PilotRuns {
   }
 
   const Model& model_;
+  const uint64_t least_work_;
   const std::unique_ptr<Expander> expander_;
   const Words initial_;
   walking::Dice dice_{0};
@@ -141,9 +146,13 @@ std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& wr
   return families;
 }
 
-Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old_values = kFirstOldValues) {
+uint32_t usual_pilot_room(const Program& written) { return std::max(5 * written.words / 2, kLeastPilotRoom); }
+
+// Only deep send queues get the widths.
+std::optional<Piloted> fly_with_room(const Program& written, const Bounds& raised, const QueueWidths& widths,
+                                     uint32_t old_values = kFirstOldValues) {
   const auto families = gauged_bounds(written, raised);
-  uint32_t ample = std::max(5 * written.words / 2, kLeastPilotRoom);
+  uint32_t ample = usual_pilot_room(written);
   for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
   Bounds room = raised;
   // Many long queues can be too wide for a state together.
@@ -156,10 +165,14 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
     fits = ample < kDoubtfulPilotRoom || can_be_searched(written, room);
   }
   // A proof with marks, and the search by levels, need room for credits.
-  const std::shared_ptr<const Model> model =
-      compile(with_bounds(written, room), {careful(for_proof(kHasty)).without(Reduction::kEarlyCredits)});
-  if (model->initial_violation()) return {};
-  PilotRuns runs(*model);
+  Reductions reductions = careful(for_proof(kHasty)).without(Reduction::kEarlyCredits);
+  for (EndId end = 0; end < written.ends(); ++end) {
+    if (written.queue_pair_of(end).depth > widths.of(end) / kPilotRoomGrowth)
+      reductions.widths.of(end) = widths.of(end);
+  }
+  const std::shared_ptr<const Model> model = compile(with_bounds(written, room), {reductions});
+  if (model->initial_violation()) return Piloted();
+  PilotRuns runs(*model, kLeastPilotWork);
   Bounds needed;
   for (const auto& [name, family] : families) {
     std::vector<uint32_t> pairs;
@@ -171,63 +184,68 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
       if (gauges_notices) return notices_in(*model, state, pairs);
       return pairs.empty() ? stores_in(*model, state) : unplaced_in(*model, state, pairs);
     });
+    if (runs.is_void()) return {};
     const DefaultBound& least = *std::ranges::min_element(family, {}, &DefaultBound::value);
     const uint32_t enough = std::min(std::max(most + most / 4 + 2, kLeastRaisedBound), room[least.name]);
     // With much room, a search would never come to the wait at an endless bound.
     const bool is_much = enough > larger_value(least.name, least.value).value_or(0);
-    if (is_much && is_endless(written, least.name)) return {};
+    if (is_much && is_endless(written, least.name)) return Piloted();
     if (most >= enough) {
       const uint32_t more = std::min(written.words, most_of(least.name, least.value));
       const bool has_more = least.pair == kNone && written.cpu == Cpu::kArm && more > old_values;
-      return has_more ? fly_with_room(written, raised, more) : Piloted();
+      return has_more ? fly_with_room(written, raised, widths, more) : Piloted();
     }
     for (const DefaultBound& bound : family) {
       if (most > std::max(bound.value, gauges_notices ? kLeastRaisedBound : 0)) needed[bound.name] = enough;
     }
   }
-  return {needed, runs.is_large(), runs.met_violation()};
+  return Piloted{needed, runs.is_large(), runs.met_violation()};
 }
 
-// At that width, or with 0 at the stated bounds.
-QueueWidths measure_within(const Program& program, Reductions reductions, uint16_t width) {
+std::optional<QueueWidths> measure_within(const Program& program, Reductions reductions,
+                                          const QueueWidths& widths, uint64_t least_work) {
   std::map<std::pair<std::string, uint32_t>, std::vector<EndId>> families;
   for (EndId end = 0; end < program.ends(); ++end) {
     if (reductions.widths.of(end) != 0)
       families[{family_of(program.queue_pair_of(end).name), end % 2}].push_back(end);
   }
   QueueWidths most;
-  for (uint16_t& entries : reductions.widths.entries) entries = entries == 0 ? 0 : width;
-  try {
-    const auto model = compile(program, {reductions});
-    if (model->initial_violation()) return most;
-    const Model& native = model->for_runs();  // Its words come first in a state with marks.
-    PilotRuns runs(*model);
-    for (const auto& [name, family] : families) {
-      const std::span<const EndId> ends = family;
-      const uint32_t held = runs.fill([&](const uint64_t* state) { return entries_in(native, state, ends); });
-      for (const EndId end : ends) most.of(end) = std::clamp<uint32_t>(held, most.of(end), UINT16_MAX);
-    }
-  } catch (const InputError&) {
-    return {};  // A run passes a limit of the language, as the search will.
+  reductions.widths = widths;
+  const auto model = compile(program, {reductions});
+  if (model->initial_violation()) return most;
+  const Model& native = model->for_runs();  // Its words come first in a state with marks.
+  PilotRuns runs(*model, least_work);
+  for (const auto& [name, family] : families) {
+    const std::span<const EndId> ends = family;
+    const uint32_t held = runs.fill([&](const uint64_t* state) { return entries_in(native, state, ends); });
+    for (const EndId end : ends) most.of(end) = std::clamp<uint32_t>(held, most.of(end), UINT16_MAX);
   }
-  return most;
+  return runs.is_void() ? std::nullopt : std::optional(most);
 }
 
 }  // namespace
 
 Piloted fly_pilot(const Program& written, const Bounds& raised) {
   try {
-    return fly_with_room(written, raised);
+    return narrow_first([&](const QueueWidths& widths) { return fly_with_room(written, raised, widths); },
+                        usual_pilot_room(written));
   } catch (const InputError&) {
     return {};  // That much room passes a limit of the language.
   }
 }
 
-// Wide states are dear to compile and to run, and most queues hold little.
-QueueWidths measure_queues(const Program& program, Reductions reductions) {
-  constexpr uint16_t kTriedWidth = 128;
-  const QueueWidths held = measure_within(program, reductions, kTriedWidth);
-  return std::ranges::max(held.entries) < kTriedWidth / 4 * 3 ? held : measure_within(program, reductions, 0);
+QueueWidths measure_queues(const Program& program, Reductions reductions, uint64_t states) {
+  constexpr uint64_t kFewestStates = 500'000;
+  constexpr uint64_t kWorkOfAState = 4;  // About a thousandth of what it takes to search.
+  const uint64_t work = kWorkOfAState * std::clamp(states, kFewestStates, kLeastPilotWork / kWorkOfAState);
+  constexpr uint32_t kTriedWidth = 128;
+  try {
+    return narrow_first(
+        [&](const QueueWidths& widths) { return measure_within(program, reductions, widths, work); },
+        kTriedWidth);
+  } catch (const InputError&) {
+    return {};  // A run passes a limit of the language, as the search will.
+  }
 }
 
 }  // namespace ringcheck

@@ -16,7 +16,8 @@ struct Piloted {
 // `written` has a fixed length.
 Piloted fly_pilot(const Program& written, const Bounds& raised);
 
-// The most entries that such runs bring into the queues of each end that has a width in `reductions`.
-QueueWidths measure_queues(const Program& program, Reductions reductions);
+// The most entries that such runs bring into the queues of each end that has a width in `reductions`. They
+// look for longer if the search is expected to have many `states`.
+QueueWidths measure_queues(const Program& program, Reductions reductions, uint64_t states);
 
 }  // namespace ringcheck

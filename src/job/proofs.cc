@@ -41,14 +41,20 @@ void Proofs::take(const Search& search, const SearchOutcome& outcome, const Widt
                   const ProofOptions& options) {
   due = kBold;
   in_order = false;
-  if (opening.states == 0 && outcome.states > states_of_opening(*search.program, widths, options))
+  const bool is_too_wide =
+      !outcome.level_widths.empty() && search.limits.is_too_wide(outcome.states, outcome.level_widths.back());
+  if (opening.states == 0 &&
+      (is_too_wide || outcome.states > states_of_opening(*search.program, widths, options)))
     opening = {outcome.states, outcome.depth};
 }
 
 void Proofs::shape(Search& search, const Widths& widths, const ProofOptions& options) const {
   if (opening.states == 0) {
-    search.limits.max_states =
-        std::min(search.limits.max_states, states_of_opening(*search.program, widths, options));
+    const uint64_t states = states_of_opening(*search.program, widths, options);
+    if (states < search.limits.max_states) {
+      search.limits.max_states = states;
+      search.limits.max_width = options.widest_level;
+    }
     return;
   }
   if (due == kLevels) return;

@@ -9,7 +9,7 @@
 
 namespace ringcheck {
 
-// A search of no more states than this is by levels alone.
+// A search of no more states than this is by levels alone, unless a level is wider than `widest_level`.
 inline constexpr uint64_t kStatesBeforeProof = 50'000;
 
 struct ProofOptions {
@@ -17,6 +17,7 @@ struct ProofOptions {
   uint32_t switched_off = 0;  // As in Reductions.
   uint64_t least_limit_for_any_order = 2'000'000;
   uint64_t states_before_trace = 100'000;  // After a violation among fewer, levels are sure to be quick.
+  uint64_t widest_level = 2'000;  // An opening that has a wider one would hardly ever end within its states.
 };
 
 struct Proofs {

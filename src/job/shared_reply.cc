@@ -16,7 +16,7 @@ std::shared_ptr<SharedReply> SharedReply::to(std::string what, std::string reque
   return reply;
 }
 
-std::string SharedReply::get(const ChildControl& control) {
+std::string SharedReply::get(const ChildControl& control, std::string (*brief_of)(const std::string&)) {
   {
     std::unique_lock lock(mutex_);
     if (!call_ended_.wait(lock, control.stop, [&] { return !calling_; }))
@@ -25,7 +25,7 @@ std::string SharedReply::get(const ChildControl& control) {
     calling_ = true;
   }
   try {
-    std::string reply = call_child(what_, request_, control);
+    std::string reply = call_child(what_, brief_of(request_), control);
     end_call(reply);
     return reply;
   } catch (...) {

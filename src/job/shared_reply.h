@@ -17,7 +17,8 @@ class SharedReply {
   SharedReply(std::string what, std::string request) : what_(std::move(what)), request_(std::move(request)) {}
 
   // As call_child(). If another is calling already it waits, and then calls only if that one has failed.
-  std::string get(const ChildControl& control);
+  // The child is sent what `brief_of` makes of the request, which may add only what changes no reply.
+  std::string get(const ChildControl& control, std::string (*brief_of)(const std::string& request));
 
  private:
   void end_call(std::optional<std::string> reply);

@@ -1,10 +1,8 @@
 #include "job/stage.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "job/length/length_round.h"
-#include "language/frontend.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
 #include "report/result.h"
@@ -21,39 +19,39 @@ constexpr uint32_t kDepthOfALargeJob = 2'000'000;
 constexpr uint64_t kLastResortShare = 16;
 constexpr uint64_t kLeastStatesOfLastResort = 100'000;
 
-std::shared_ptr<const Program> program_searched(const std::shared_ptr<const Program>& job,
-                                                const Facts& facts) {
+std::shared_ptr<const Program> program_searched(const std::shared_ptr<const Program>& job, const Facts& facts,
+                                                const Stage* before) {
+  if (facts.fixed && before != nullptr && before->facts.fixed) return before->job;
+  if (facts.fixed)
+    return std::make_shared<const Program>(program_at_length(*job, facts.fixed->length).value());
   if (!facts.any) return job;
-  Variant variant = job->variant;
-  variant.defines[facts.any->parameter] = kAnyLength;
-  return std::make_shared<const Program>(build_program(variant));
+  if (before != nullptr && before->facts.any && before->facts.any->parameter == facts.any->parameter)
+    return before->job;
+  return std::make_shared<const Program>(program_at_any_length(*job, facts.any->parameter).value());
 }
 
 PlanOptions options_searched(PlanOptions options, const Facts& facts) {
-  if (!facts.any) return options;
-  options.limits.max_states = facts.any->max_states;
-  options.induces = false;
+  if (facts.any) options.limits.max_states = facts.any->max_states;
+  options.induces &= !facts.any && !facts.fixed;
   return options;
 }
 
 // Only such a stage has programs that the next can use again.
 const Stage* of_same_job(const Stage* before, const Stage& next) {
-  return before != nullptr && before->facts.any.has_value() == next.facts.any.has_value() ? before : nullptr;
+  const auto job_of = [](const Facts& facts) {
+    return std::pair(facts.any.has_value(), facts.fixed.has_value());
+  };
+  return before != nullptr && job_of(before->facts) == job_of(next.facts) ? before : nullptr;
 }
 
 }  // namespace
-
-bool is_induction_switched_on() {
-  const char* const value = std::getenv("RINGCHECK_INDUCTION");  // NOLINT(concurrency-mt-unsafe)
-  return value != nullptr && std::string_view(value) == "1";
-}
 
 Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts)
     : Stage(std::move(job), options, std::move(facts), nullptr) {}
 
 Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts, const Stage* before)
     : submitted(std::move(job)),
-      job(program_searched(submitted, facts)),
+      job(program_searched(submitted, facts, before)),
       options(options_searched(options, facts)),
       facts(std::move(facts)),
       submitted_options_(options),

@@ -23,11 +23,6 @@ struct ChosenSteps {
   bool late_receives = false;
 };
 
-// Whether RINGCHECK_INDUCTION is 1. It gains proofs at sizes that no search reaches. It is off until two
-// readers have been through the whole translation. Turn it on for `check`, or for every worker, to try such a
-// size. See journal/induction.md.
-bool is_induction_switched_on();
-
 struct PlanOptions {
   SearchLimits limits;
   bool exhaustive = false;      // It has no parts, proofs or random runs, and no `states_to_shorten`.
@@ -42,7 +37,7 @@ struct PlanOptions {
   uint64_t unpriced_states = 250'000;  // A search with no more is not worth the pricing of its states.
   bool hunts = true;                   // Only tests of other rules do without job/rules/hunting.cc.
   uint64_t work_of_a_hunt = 0;         // Only tests set it, so that a small job hunts.
-  bool induces = is_induction_switched_on();
+  bool induces = true;
 };
 
 class Stage {
@@ -51,7 +46,8 @@ class Stage {
   Stage with(Facts other) const { return {submitted, submitted_options_, std::move(other), this}; }
 
   const std::shared_ptr<const Program> submitted;
-  const std::shared_ptr<const Program> job;  // These two differ from what was submitted only with Facts::any.
+  const std::shared_ptr<const Program>
+      job;  // These two differ from what was submitted only with Facts::any or Facts::fixed.
   const PlanOptions options;
   const Facts facts;
 

@@ -23,6 +23,10 @@ using Steady = std::chrono::steady_clock;
 constexpr auto kSpinTime = std::chrono::microseconds(500);
 constexpr auto kSleepTime = std::chrono::milliseconds(10);
 constexpr auto kProgressGap = std::chrono::milliseconds(100);
+// Optimised code takes about a second to make, and saves a sixth. A lone thread must stop for it.
+constexpr uint64_t kLargeTimesBeforeALoneStop = 2;
+constexpr uint64_t kLevelsBeforeSpreading = 200;  // So by default, a level of under 50 states is narrow.
+constexpr auto kLongLevel = std::chrono::microseconds(200);
 constexpr uint32_t kDirectThreads = 32;  // A message between threads is cheap.
 constexpr uint32_t kMessageUs = 40;
 constexpr uint32_t kPartitionsPerThread = 8;
@@ -129,6 +133,8 @@ class ThreadGroup {
   SearchOutcome run() {
     SearchMember& leader = leader_.member();
     assign(options_.spread_after_states == 0 ? threads_ : 1);
+    const auto lone_stop =
+        started_ + std::chrono::microseconds(kLargeTimesBeforeALoneStop * options_.tuning.large_us);
     for (auto next_progress = Steady::now() + kProgressGap;;) {
       if (options_.cancel != nullptr && options_.cancel->load()) {
         return leader.partial_outcome("the search was cancelled");
@@ -141,12 +147,10 @@ class ThreadGroup {
         return leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch),
                                       Cause::kNoRoom);
       }
-      const bool wide =
-          status.states >= options_.spread_after_states && status.phase == MemberPhase::kSearching;
-      if (members_ < threads_ && (crowded || wide)) {
+      if (members_ < threads_ && (crowded || is_worth_spreading(status))) {
         assign(threads_);
       }
-      if (status.large && !std::exchange(optimising_, true)) {
+      if (status.large && (threads_ > 1 || Steady::now() >= lone_stop) && !std::exchange(optimising_, true)) {
         optimise();
       }
       if (options_.between_slices) {
@@ -161,6 +165,14 @@ class ThreadGroup {
   }
 
  private:
+  // Threads meet at the end of each level, which takes longer than a narrow one does, unless its states are
+  // dear.
+  bool is_worth_spreading(const MemberStatus& status) const {
+    if (status.states < options_.spread_after_states || status.phase != MemberPhase::kSearching) return false;
+    return status.is_unordered() || status.width >= options_.spread_after_states / kLevelsBeforeSpreading ||
+           Steady::now() - started_ > status.closed_levels * kLongLevel;
+  }
+
   MemberConfig config_of(MemberId self) const {
     MemberConfig config{
         .self = self,
@@ -211,6 +223,7 @@ class ThreadGroup {
   uint32_t threads_;
   std::deque<Mailbox> mailboxes_;
   ThreadMember leader_;
+  const Steady::time_point started_ = Steady::now();
   uint32_t members_ = 0;
   WorkTime* const time_ = WorkTime::of_this_thread();
   std::optional<WorkTime::Scope> leaders_share_;

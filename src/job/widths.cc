@@ -90,17 +90,21 @@ uint32_t Widths::likely_depth(const Program& program) const {
 }
 
 bool Widths::must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands) {
-  const QueueWidths& widths = search.compile.reductions.widths;
-  const bool is_void = has_reached_stop({.stop_points = {Points::kTooNarrow}}, outcome);
-  if (is_void) {
-    chosen = wider(widths, errands.measure_queues(search));
-    doublings = 0;
-  } else if (!chosen && widths != QueueWidths() && outcome.cause == Cause::kStateLimit) {
-    Search proof = search;  // That is what comes next, and it could outgrow its queues late.
-    proof.compile.reductions = for_proof(search.compile.reductions);
-    chosen = with_spare_entries(errands.measure_queues(proof));
-  }
-  return is_void;
+  if (!has_reached_stop({.stop_points = {Points::kTooNarrow}}, outcome)) return false;
+  chosen = wider(search.compile.reductions.widths, errands.measure_queues(search));
+  doublings = 0;
+  return true;
+}
+
+bool Widths::is_guess_for(const Search& search) const {
+  Search stated = search;
+  stated.compile.marks.reset();  // Their scout has measured the queues whose bounds were only raised.
+  shape(stated);
+  return !chosen && stated.compile.reductions.widths != QueueWidths();
+}
+
+void Widths::measure(const Search& search, uint64_t expected_states, const Errands& errands) {
+  chosen = with_spare_entries(errands.measure_queues(search, expected_states));
 }
 
 }  // namespace ringcheck

@@ -14,6 +14,9 @@ struct Widths {
   // Comes before an outcome is read. If it gives true, the outcome is void, and the same search is due again.
   bool must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands);
 
+  bool is_guess_for(const Search& search) const;  // It has deep queues, which no runs have measured.
+  void measure(const Search& search, uint64_t expected_states, const Errands& errands);
+
   // The most that a send queue is likely to hold. A deep one counts only once it has outgrown its first
   // width.
   uint32_t likely_depth(const Program& program) const;

@@ -156,7 +156,7 @@ std::optional<int64_t> known_value(const Program& program, ExprId id, const Know
   if (expr.op == Op::kConst) {
     return expr.value;
   }
-  if (expr.op == Op::kLength || expr.op == Op::kNear) {
+  if (expr.op >= Op::kLength) {
     return std::nullopt;
   }
   if (expr.op == Op::kVar || expr.op == Op::kWord) {

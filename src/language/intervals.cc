@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "language/evaluate.h"
 #include "language/limits.h"
+#include "language/sequences.h"
 
 namespace ringcheck::language {
 namespace {
@@ -127,6 +128,13 @@ Type range_of(const Expr& expr, const Type& a, const Type& b, const Type& c) {
       return {expr.value, expr.value};
     case Op::kLength:
       return {1, limits::kLongestLength};
+    case Op::kPack:
+      return {0, limits::kLongestLength};
+    case Op::kCountOf:
+    case Op::kTagOf:
+      return {0, a.low == 0 && a.high == 0 ? 0
+                 : expr.op == Op::kTagOf   ? kMostTags - 1
+                                           : limits::kLongestLength};
     case Op::kIndex:
       return clamp(a, {0, expr.value - 1});
     case Op::kFit:

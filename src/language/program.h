@@ -53,7 +53,7 @@ struct Type {
   uint32_t notation = kNone;  // Of an enum or a record: its index in Program::notations.
 };
 
-// How traces write the values of an enum or a record. No search reads it.
+// How traces write the values of an enum or a record.
 struct Notation {
   std::string name;
   std::vector<std::string> members;                  // Of an enum.
@@ -78,6 +78,9 @@ enum class Op : uint8_t {
   kCond,      // a ? b : c.
   kLength,    // The length of the class `range.sequence`.
   kNear,      // The difference `a` as a plain number. The search gives up where that is not a small one.
+  // Where the length is `any`, a record that has a count is no number. `value` is its index in Program::notations.
+  kPack,      // The one whose count has the digit `a`, and whose other fields make the *tag* `b`.
+  kCountOf, kTagOf,  // Those two, of `a`.
 };
 // clang-format on
 
@@ -542,6 +545,7 @@ struct Program {
   bool states_stores = false;  // It is not left to the default.
   bool ownership = false;
   bool dead_adapters_flush = false;
+  bool dead_adapters_ignore_close = false;
 
   // Some thread has a `progress` statement, even one that is exempt. Then no state is done.
   bool has_progress = false;

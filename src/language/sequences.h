@@ -21,7 +21,21 @@
 // - in kNear, whose range is -kMostPlain / 2..kMostPlain / 2.
 //
 // The plain terms of a wide expression, or of a comparison with one, add up to kMostPlain at most.
+//
+// A record may have one field that is a count. As a number it would be a multiple of that count, so it is
+// kept as a pair: the count's digit, which is a wide value like any other, and the tag, which is plain.
+// Native code holds it as digit + tag * kTagUnit, and a form shifts only the digit. Nothing can tell this
+// from the number:
+// - Only kPack makes such a record, from fields that fit, so it needs no range check. The number 0 is the
+//   pair (0, 0), and is the only one that may stand for it.
+// - It is only copied, picked by kCond, taken apart, or tested for equality with another of its kind, which
+//   is equality of both parts. length/cells.h makes sure that no cell holds two kinds of thing.
+// - Range analysis takes it for some number from 0 to 2^62, which it is at each length that the variant
+//   accepts.
+// In a program with such records, each wide range but a stream's ends past kWidest, with room for any tag.
 #pragma once
+
+#include <algorithm>
 
 #include "language/program.h"
 
@@ -35,6 +49,28 @@ inline constexpr int64_t kMostPeriod = kLevel / 16;
 // The level of an open end. Any other is at most kTopLevel, so a difference shows whether it spans the end.
 inline constexpr int64_t kOpenLevel = 15;
 inline constexpr int64_t kTopLevel = 7;
+inline constexpr int64_t kTagUnit = 64 * kLevel;  // No sum or difference of two wide values comes near it.
+inline constexpr int64_t kMostTags = 1 << 24;
+
+// For a number or for native code. It leaves a value that is no record as it is.
+constexpr auto without_tag(auto value) { return ((value + kTagUnit / 2) & (kTagUnit - 1)) - kTagUnit / 2; }
+
+inline bool is_counted_record(const Type& type) { return type.sequence != kNone && type.notation != kNone; }
+
+// 0 unless it is a record with a count.
+inline int64_t tags_of(const Notation& notation) {
+  int64_t tags = 1;
+  bool has_count = false;
+  for (const auto& [name, type] : notation.fields) {
+    has_count |= type.sequence != kNone;
+    tags *= type.sequence != kNone ? 1 : type.high - type.low + 1;
+  }
+  return has_count ? tags : 0;
+}
+
+inline int64_t most_tags(const Program& program) {
+  return program.notations.empty() ? 0 : tags_of(*std::ranges::max_element(program.notations, {}, tags_of));
+}
 
 // Why a step's outcome may differ among the states that a form stands for.
 enum class Doubt : uint8_t {
@@ -58,7 +94,7 @@ constexpr bool takes_residue(Op op) {
   return op == Op::kMod || op == Op::kBitAnd || op == Op::kWrap || op == Op::kDiv || op == Op::kShr;
 }
 
-// Whether it is a cell that holds sequences, plus or minus plain numbers.
+// Whether it is a cell that holds sequences, or the count of one, plus or minus plain numbers.
 inline bool is_count(const Program& program, ExprId id) {
   const Expr& expr = program.exprs[id];
   const auto is_plain = [&](ExprId operand) { return program.exprs[operand].range.sequence == kNone; };
@@ -68,7 +104,7 @@ inline bool is_count(const Program& program, ExprId id) {
   if (expr.op == Op::kAdd || expr.op == Op::kSub) {
     return is_plain(expr.b) && is_count(program, expr.a);
   }
-  return !is_plain(id) && (expr.op == Op::kVar || expr.op == Op::kWord);
+  return !is_plain(id) && (expr.op == Op::kVar || expr.op == Op::kWord || expr.op == Op::kCountOf);
 }
 
 }  // namespace ringcheck

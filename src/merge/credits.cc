@@ -70,7 +70,8 @@ Credits::Credits(const Plan& plan) : arrays(plan.program.arrays.size()), tellers
     const auto gives_credit = [&](const Post* post) {
       return has_target(post->verb) && arrays[post->remote.array];
     };
-    if (std::ranges::any_of(plan.usage.ends[end].posts, gives_credit) && is_sure_to_place(plan, end)) {
+    if (std::ranges::any_of(plan.usage.ends[end].posts, gives_credit) && is_sure_to_place(plan, end) &&
+        !plan.directions[end].mixes_connections) {
       ends.push_back(end);
     }
   }

@@ -1,14 +1,11 @@
 #include "merge/fair_goals.h"
 
+#include "language/guards.h"
 #include "language/signals.h"
 #include "language/traverse.h"
+#include "merge/usage.h"
 
 namespace ringcheck {
-namespace {
-
-bool opens_guard(const Instruction& at) { return at.code == Code::kAwait || at.code == Code::kChoose; }
-
-}  // namespace
 
 std::optional<TimerPair> timers_of_goal(const Program& program, uint32_t goal) {
   if (goal <= goal_of_finish(program)) return {};
@@ -31,13 +28,11 @@ std::vector<uint32_t> fair_goals(const Program& program) {
 }
 
 std::vector<Pc> steps_of_guard(const Thread& thread, Pc arm) {
-  std::vector<Pc> steps;
-  walk(thread, arm, [&](Pc pc) {
-    const Instruction& at = thread.code[pc];
-    if (!at.in_guard || at.code == Code::kRetry || opens_guard(at)) return false;
-    if (is_step(at.code)) steps.push_back(pc);
-    return true;
-  });
+  std::vector<Pc> steps = next_steps(thread, arm, true);
+  for (size_t index = 0; index < steps.size(); ++index) {
+    for (const Pc later : next_steps(thread, thread.code[steps[index]].next, true))
+      if (std::ranges::count(steps, later) == 0) steps.push_back(later);
+  }
   return steps;
 }
 
@@ -50,8 +45,8 @@ bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers
 bool is_move(const Thread& thread, const Instruction& at) {
   if (at.code == Code::kRetry) return false;
   bool passes = false;  // Straight on to the next guard.
-  for_each_target(at, [&](Pc next) { passes |= opens_guard(thread.code[next]); });
-  return passes || (!at.in_guard && !opens_guard(at));
+  for_each_target(at, [&](Pc next) { passes |= opens_guard(thread.code[next].code); });
+  return passes || (!at.in_guard && !opens_guard(at.code));
 }
 
 }  // namespace ringcheck

@@ -99,8 +99,7 @@ bool is_sure_to_place(const Plan& plan, EndId end) {
   const auto sees_packets = [&](EndId at) {
     return !plan.usage.ends[at].threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
   };
-  const bool is_ordered =
-      pair.placement != Placement::kAny && direction.word_places == 0 && !direction.mixes_connections;
+  const bool is_ordered = pair.placement != Placement::kAny && direction.word_places == 0;
   const bool can_be_lost = can_die(plan.program, end);
   return is_plain_connection(plan, end) && is_ordered && !can_be_lost && !direction.uses_device &&
          !direction.flushes_ranges && !direction.atomics_pass && !plan.usage.ends[end].posts_revocations() &&

@@ -147,8 +147,7 @@ std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
   std::vector<Pc> steps;
   walk(thread, pc, [&](Pc at) {
     const Code code = thread.code[at].code;
-    const bool opens = code == Code::kAwait || code == Code::kChoose;
-    const bool outside = code == Code::kRetry || (in_guard && (!thread.code[at].in_guard || opens));
+    const bool outside = in_guard ? ends_guard(thread.code[at]) : code == Code::kRetry;
     if (!outside && is_step(code)) {
       steps.push_back(at);
     }

@@ -20,6 +20,15 @@ nlohmann::json induction_json(const Induction& induction) {
           {"runs_at_full_size", induction.runs}};
 }
 
+std::string method_of(const nlohmann::json& job) {
+  const auto method = job.find("method");
+  return method != job.end() && method->is_string() ? method->get<std::string>() : "";
+}
+
+std::string states_or_induction(std::string_view method, std::string states) {
+  return method == kInductionMethod ? "by induction" : std::move(states);
+}
+
 std::string induction_text(const nlohmann::json& induction) {
   if (const nlohmann::json& why = induction.at("why_not"); !why.is_null())
     return fmt::format("There is no proof by induction: {}.", why.get<std::string>());

@@ -9,6 +9,8 @@
 #include <tuple>
 #include <utility>
 
+#include "report/induction.h"
+
 namespace ringcheck {
 namespace {
 
@@ -140,15 +142,18 @@ double log_share(uint64_t value, uint64_t most) {
 
 uint64_t most_states(const NightRow& row) { return std::ranges::max(row.sizes, {}, &SizeRow::states).states; }
 
+std::string states_of(const SizeRow& size) {
+  return states_or_induction(size.method, counted(size.states, "state"));
+}
+
 std::string plot_text(const NightRow& row, const TextStyle& style) {
   constexpr size_t kColumns = 30;
   std::string out;
   for (const SizeRow& size : row.sizes) {
     if (size.outcome == SizeRow::kNotSearched) continue;
     const std::string bar(std::lround(kColumns * log_share(size.states, most_states(row))), '#');
-    out += style.paint(TextStyle::kDim,
-                       fmt::format("{:>10} {:{}} {:>21}  {}", size.size, bar, kColumns,
-                                   counted(size.states, "state"), kSizeOutcomes.at(size.outcome))) +
+    out += style.paint(TextStyle::kDim, fmt::format("{:>10} {:{}} {:>21}  {}", size.size, bar, kColumns,
+                                                    states_of(size), kSizeOutcomes.at(size.outcome))) +
            '\n';
   }
   return out;
@@ -162,7 +167,7 @@ std::string plot_svg(const NightRow& row) {
     dots += fmt::format(
         R"(<circle class="{0}" cx="{1:.1f}" cy="{2:.1f}" r="3"><title>{3}: {0}, {4}</title></circle>)",
         kSizeOutcomes.at(size.outcome), 5 + 230 * log_share(size.size, row.rung.asked),
-        65 - 47 * log_share(size.states, most_states(row)), size.size, counted(size.states, "state"));
+        65 - 47 * log_share(size.states, most_states(row)), size.size, states_of(size));
   }
   return fmt::format(
       R"(<svg class="ladder" viewBox="0 0 240 80" role="img" aria-label="States against size">)"
@@ -215,6 +220,7 @@ nlohmann::json ladder_json(const NightRow& row) {
     rungs.push_back({{"size", size.size},
                      {"outcome", kSizeOutcomes.at(size.outcome)},
                      {"states", size.states},
+                     {"method", size.method.empty() ? nlohmann::json() : nlohmann::json(size.method)},
                      {"job", size.job.empty() ? nlohmann::json() : nlohmann::json(size.job)}});
   }
   return {{"parameter", row.rung.parameter},

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace ringcheck {
 
@@ -13,7 +15,13 @@ std::string length_phrase(const nlohmann::json& job) {
   if (!job.contains("length")) return "";
   const nlohmann::json& length = job.at("length");
   const std::string name = length.at("parameter");
-  if (job.at("verdict") == "safe") return "for every " + name;
+  if (job.at("verdict") == "safe") {
+    std::string phrase = "for every " + name;
+    const char* joint = " at which";
+    for (const auto& [count, bits] : length.value("bits", std::map<std::string, int>()))
+      phrase += fmt::format("{} {} fits {} bits", std::exchange(joint, " and"), count, bits);
+    return phrase;
+  }
   return length.at("searched").is_null() ? "" : fmt::format("with {}={}", name, length.at("searched").dump());
 }
 

@@ -6,7 +6,8 @@
 
 namespace ringcheck {
 
-// What follows the verdict: "for every MESSAGES", or "with MESSAGES=7".
+// What follows the verdict: "for every MESSAGES", "for every N at which Tail.sent fits 61 bits", or "with
+// N=7".
 std::string length_phrase(const nlohmann::json& job);
 
 // A sentence on the other lengths.

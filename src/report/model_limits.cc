@@ -240,12 +240,11 @@ class ModelLimits {
                        "served after an error",
                        old.giving_up_drops_results ? "" : "the completion of "));
     const auto reads_a_region = [](const Post* post) { return is_read(post->verb) && post->region != kNone; };
-    add_if(an_end([&](EndId id, const EndUsage& end) {
+    add_if(old.errors_end_reads && an_end([&](EndId id, const EndUsage& end) {
              return (can_fail_[id] || end.resets()) && std::ranges::any_of(end.posts, reads_a_region);
            }),
-           fmt::format(
-               "no read is denied once it is sampled{}",
-               old.errors_end_reads ? ", nor once it is accepted if its requester has failed or reset" : ""));
+           "no read is denied once it is sampled, nor once it is accepted if its requester has failed or "
+           "reset");
     const auto lends = [](const EndUsage& end) {
       return end.posts_any(has_source) || end.posts_any(has_result);
     };
@@ -257,12 +256,14 @@ class ModelLimits {
            fmt::format("{}a dead adapter reads no source, lands no result and makes no `OK` completion",
                        old.death_stops_requests ? "" : "on `srd` and `ud`, "));
     add_if(an_end([&](EndId id, const EndUsage& end) {
-             return can_die(program_, peer_of(id)) && !end.posts.empty();
+             const bool is_cut_off =
+                 old.death_ends_service || usage_.ends[peer_of(id)].resets() || end.posts_keys();
+             return can_die(program_, peer_of(id)) && !end.posts.empty() && is_cut_off;
            }),
            old.death_stops_requests ? "a dead adapter serves and places nothing more"
            : old.death_ends_service
                ? "a dead adapter accepts nothing more, and places all that it has accepted or none of it"
-               : "a dead adapter accepts nothing once its end is closed");
+               : "a dead adapter heeds a `reset` and a `revoke`");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
            }),

@@ -12,6 +12,7 @@
 
 #include "base/violation.h"
 #include "report/caveats.h"
+#include "report/induction.h"
 #include "report/ladders.h"
 #include "report/length_text.h"
 #include "report/result.h"
@@ -91,6 +92,7 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
                            : row.states > 0                 ? SizeRow::kUndecided
                                                             : SizeRow::kNotSearched,
                 .states = row.states,
+                .method = row.method,
                 .job = row.job}};
 }
 
@@ -215,6 +217,7 @@ NightRow judge_job(const json& job, bool require_covers) {
                                ? job.at("violation").at("summary").get<std::vector<std::string>>()
                                : findings_of(job),
                .states = job.at("states"),
+               .method = method_of(job),
                .seconds = job.value("seconds", json()).is_number() ? job.at("seconds").get<double>() : 0,
                .worker_seconds = worker_time_in(job).total_s()};
   if (const std::string length = length_phrase(job); job.at("verdict") == "violation" && !length.empty())

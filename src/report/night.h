@@ -56,6 +56,7 @@ struct SizeRow {
   uint64_t size = 0;
   Outcome outcome = kNotSearched;
   uint64_t states = 0;
+  std::string method;
   std::string job;
 };
 
@@ -73,6 +74,7 @@ struct NightRow {
   std::vector<std::string> findings;    // What happened, or what a `safe` did not cover.
   std::vector<std::string> weakenings;  // What weaker fabrics do to a `safe`, if that was asked.
   uint64_t states = 0;
+  std::string method;  // As method_of() gives it.
   double seconds = 0;
   double worker_seconds = 0;
   std::string job_before;  // Both empty if the night before has no verdict for it.

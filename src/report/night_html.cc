@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "report/induction.h"
 #include "report/ladders.h"
 #include "report/night.h"
 #include "report/page.h"
@@ -29,7 +30,7 @@ std::string html_row(const NightRow& row) {
       "class=\"number\">{}\n",
       markup_escaped(row.job), markup_escaped(row.user), markup_escaped(row.label), notes,
       row.changed ? verdict_badge(row.verdict_before) + " &rarr; " : "", verdict_badge(row.verdict),
-      with_commas(row.states), duration_text(row.seconds));
+      states_or_induction(row.method, with_commas(row.states)), duration_text(row.seconds));
 }
 
 std::string html_section(const Night& night, const std::string& heading,

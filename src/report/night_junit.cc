@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/printable.h"
+#include "report/induction.h"
 #include "report/ladders.h"
 #include "report/night.h"
 
@@ -18,7 +19,8 @@ std::string junit_case(const Night& night, const NightRow& row, bool has_namesak
   std::vector<std::string> lines;
   if (row.rung) lines.push_back(ladder_summary(row));
   if (!row.job.empty())
-    lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict, counted(row.states, "state")));
+    lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict,
+                                states_or_induction(row.method, counted(row.states, "state"))));
   if (row.changed)
     lines.push_back(fmt::format("On the night of {} it was {}.", night.date_before, row.verdict_before));
   for (const std::string& lost : row.no_longer_reached) lines.push_back("No longer reached: " + lost);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -12,6 +13,8 @@
 #include "base/build_id.h"
 #include "language/frontend.h"
 #include "language/held_clocks.h"
+#include "language/limits.h"
+#include "language/sequences.h"
 #include "language/tables/settings.h"
 #include "reference/trace/trace.h"
 #include "report/caveats.h"
@@ -161,19 +164,37 @@ void add_short_point(json& coverage, const Variant& variant, const ShortPoint& p
   }
 }
 
+void mark_as_possible(json& result, const std::vector<uint32_t>& covers) {
+  for (const uint32_t cover : covers)
+    result["coverage"]["covers"][cover].update({{"reached", false}, {"possible", true}});
+}
+
+// Each count in a record, with the bits that the other fields leave it.
+json counts_in_records(const Program& program) {
+  json counts;
+  for (const Notation& record : program.notations) {
+    for (const auto& [field, type] : record.fields) {
+      if (type.sequence == kNone) continue;
+      const auto tag_bits = std::bit_width(static_cast<uint64_t>(tags_of(record) - 1));
+      counts[record.name + "." + field] = std::countr_zero(uint64_t{limits::kLongestLength}) - tag_bits;
+    }
+  }
+  return counts;
+}
+
 void add_length(json& result, const JobVerdict& verdict, const LengthFacts& length) {
   result["length"] = {{"parameter", length.parameter},
                       {"from", length.from},
                       {"searched", length.searched ? json(*length.searched) : json()},
                       {"skipped", length.skipped}};
+  if (json bits = counts_in_records(*verdict.program); !bits.empty()) result["length"]["bits"] = bits;
   if (!verdict.program->sequences.empty())
     result["method"] = verdict.outcome.parts > 1 ? "parts+forms" : "forms";
   for (const json phrase : length.assumptions) {
     if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
   }
   if (!verdict.is_tallied) return;
-  for (const uint32_t goal : length.possible_covers)
-    result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
+  mark_as_possible(result, length.possible_covers);
   for (const ShortPoint& point : length.short_points)
     add_short_point(result["coverage"], verdict.program->variant, point);
 }
@@ -182,8 +203,9 @@ void add_length(json& result, const JobVerdict& verdict, const LengthFacts& leng
 void add_induction(json& result, const Induction& induction) {
   result["induction"] = induction_json(induction);
   if (!induction.is_proof()) return;
-  result.update({{"method", "induction"}, {"digest", nullptr}});
+  result.update({{"method", kInductionMethod}, {"digest", nullptr}});
   add_collisions(result, induction.smaller_states);
+  mark_as_possible(result, induction.possible_covers);
 }
 
 json larger_json(const LargerSearch& larger) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "language/faults.h"
+#include "report/induction.h"
 #include "report/ladders.h"
 #include "report/length_text.h"
 #include "report/page.h"
@@ -76,11 +77,21 @@ Texts merged(const std::vector<Entry>& entries, bool only_safe, const TextsOf& t
   return texts;
 }
 
+// ringcheck's sentences put code between backticks.
+std::string with_code_spans(std::string html) {
+  for (size_t open = html.find('`'); open != std::string::npos; open = html.find('`', open + 1)) {
+    const size_t close = html.find_first_of("`\n", open + 1);
+    if (close == std::string::npos || html[close] != '`') continue;
+    html.replace(close, 1, "</code>").replace(open, 1, "<code>");
+  }
+  return html;
+}
+
 std::string list_section(std::string_view heading, const Texts& texts, std::string_view if_none = "") {
   if (texts.empty() && if_none.empty()) return "";
   return fmt::format("<h2>{}</h2>\n{}", heading,
                      texts.empty() ? fmt::format("<p>{}</p>\n", if_none)
-                                   : fmt::format("<ul>\n{}</ul>\n", elements("li", texts)));
+                                   : fmt::format("<ul>\n{}</ul>\n", with_code_spans(elements("li", texts))));
 }
 
 Texts notes_of(const Entry& entry) {
@@ -89,9 +100,11 @@ Texts notes_of(const Entry& entry) {
   if (!row.problem.empty()) notes.push_back(row.problem);
   if (row.rung) notes.push_back(ladder_summary(row));
   if (!row.rung && entry.is_proved())
-    notes.push_back(fmt::format("proved {}", entry.jobs.at(0)->contains("length")
-                                                 ? length_phrase(*entry.jobs.at(0))
-                                                 : "at this size, with " + counted(row.states, "state")));
+    notes.push_back(fmt::format(
+        "proved {}",
+        entry.jobs.at(0)->contains("length")
+            ? length_phrase(*entry.jobs.at(0))
+            : "at this size, " + states_or_induction(row.method, "with " + counted(row.states, "state"))));
   if (row.verdict != "safe" && !row.findings.empty())
     notes.push_back((entry.is_caught() ? "Still caught: " : "") + row.findings.front());
   for (const json* job : entry.jobs) {
@@ -191,8 +204,7 @@ std::string signoff_html(const Night& night, const std::string& file, const std:
       table_section("Old bugs", entries, true,
                     "No job expects a violation, so nothing shows that these checks can fail.");
   if (const Texts faults = merged(entries, true, fault_texts); !faults.empty()) {
-    body += list_section("Faults that the proofs allow", faults) +
-            list_section("Claims", of_proofs("claims")) +
+    body += list_section("Faults", faults) + list_section("Claims", of_proofs("claims")) +
             list_section("Caveats", of_proofs("caveats"), "None.") +
             list_section("Weaker fabrics", merged(entries, true, weakening_findings)) +
             list_section("Assumptions", of_proofs("assumptions")) +

@@ -64,8 +64,8 @@ std::string cost_sentence(const json& job) {
   }
   if (job.contains("smaller_sizes") && number_at(job, "states") == 0)
     return fmt::format("only smaller sizes and random runs, in {}.", time);
-  const bool is_induction = field(job, "method") == "induction";
-  std::string text = is_induction ? "by induction" : states_text(job);
+  const bool is_induction = method_of(job) == kInductionMethod;
+  std::string text = states_or_induction(method_of(job), states_text(job));
   if (!field(job, "depth").is_null()) text += fmt::format(" to depth {}", number_at(job, "depth"));
   if (job.at("state") != "finished")
     return fmt::format("{} so far, on {}.", text, counted(number_at(job, "workers"), "worker"));
@@ -104,11 +104,11 @@ std::string covered_sentence(const json& job) {
   if (coverage.at("unreached_statements").empty()) items.emplace_back("every statement");
   if (coverage.at("fault_fired") && coverage.at("unfired_faults").empty())
     items.emplace_back("every kind of fault allowed");
-  if (!job.contains("length")) {  // A proof takes these for granted where it turns the slots.
-    for (const json& target : coverage.at("remote_targets")) {
-      if (target.at("is_array") && target.at("rewritten"))
-        items.push_back("reuse of " + plain(target.at("name")));
-    }
+  for (const json& target : coverage.at("remote_targets")) {
+    if (target.at("is_array") && target.at("rewritten"))
+      items.push_back("reuse of " + plain(target.at("name")));
+  }
+  if (!job.contains("length")) {  // A proof takes a wrap for granted where it turns the slots.
     for (const std::string& name : mods_that(coverage, true)) items.push_back("a wrap of " + name);
   }
   if (!coverage.contains("mods") && coverage.at("mod_wrapped") == true)
@@ -270,7 +270,7 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   for (const char* key : {"sentences", "advice"}) {
     for (const json& sentence : field(survey, key)) out += style.paragraph("  ", plain(sentence));
   }
-  if (job.contains("induction") && job.at("method") != "induction" && violation.is_null())
+  if (job.contains("induction") && method_of(job) != kInductionMethod && violation.is_null())
     out += '\n' + style.paragraph("  ", induction_text(job.at("induction")));
   if (job.at("state") == "queued") return out;
   out += '\n';
@@ -353,7 +353,7 @@ std::string job_table(const std::vector<json>& jobs, const TextStyle& style, boo
         fmt::format("{:>{}}  {}  {}  {:>14}  {:>11}  {}{}\n", printable(plain(job.at("job"))), id_columns,
                     padded(printable(plain(job.at("user"))), user_columns),
                     style.paint(ink_of_verdict(job), padded(verdict_in_table(job), verdict_columns)),
-                    with_commas(number_at(job, "states")),
+                    states_or_induction(method_of(job), with_commas(number_at(job, "states"))),
                     field(job, "seconds").is_number() ? duration_text(job.at("seconds")) : "",
                     printable(variant_label(job)), style.paint(TextStyle::kDim, table_note(job, findings)));
     if (!findings) continue;

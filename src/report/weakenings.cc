@@ -47,6 +47,9 @@ bool pair_feels(const Program& program, const Usage& usage, uint32_t pair, Weake
 bool program_feels(const Program& program, Weaker::Needs needs) {
   if (needs == Weaker::kFaults) return !std::ranges::all_of(program.queue_pairs, &QueuePair::reliable);
   if (needs == Weaker::kDeaths) return program.nic_failures > 0 && program_feels(program, Weaker::kFaults);
+  if (needs == Weaker::kClosesOfDead)
+    return program_feels(program, Weaker::kDeaths) && has_step(program, Code::kClose) &&
+           !program.old.death_ends_service;
   return needs == Weaker::kLoadsOrStores && std::ranges::any_of(program.threads, loads_or_stores);
 }
 

@@ -78,7 +78,7 @@ void try_once_more(State& state, JobEntry& job) {
   state.remove_members(job);
   // A proof needs far more room by levels, and may have changed over for a member that has since gone.
   for (const auto& [name, holder] : std::map(job.holders)) {
-    if (job.note.had_stretches) state.clear_logs(job, *holder.worker);
+    if (job.note.had_cells) state.clear_logs(job, *holder.worker);
   }
   for (const MemberEntry& member : members) {
     state.add_member(job, *member.worker);
@@ -87,8 +87,8 @@ void try_once_more(State& state, JobEntry& job) {
 }
 
 Shortage shortage_of(const State& state, const JobEntry& job) {
-  // By stretches a proof holds less, and a violation has been found in some room already.
-  const bool may_need_less = job.note.had_stretches || !job.note.finding.empty();
+  // By cells a proof may hold less, and a violation has been found in some room already.
+  const bool may_need_less = job.note.had_cells || !job.note.finding.empty();
   Shortage shortage{.least_memory_bytes = UINT64_MAX,
                     .held_bytes = may_need_less ? 0 : job.note.peak_bytes,
                     .last_worker = last_worker(state)};
@@ -141,9 +141,9 @@ void take_shortage(State& state, JobEntry& job) {
     job.retried_room_bytes = 0;
     return state.remove_members(job);
   }
-  const bool crowded = state.now_ms < job.crowded_until_ms || job.crowded_stretches;
+  const bool crowded = state.now_ms < job.crowded_until_ms || job.crowded_cells;
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
-  job.crowded_stretches = false;
+  job.crowded_cells = false;
   if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
   // A group that has grown since its last try is still laid out for fewer, and gets a try of its own.
   job.retries = shortage.room_bytes > job.retried_room_bytes ? 0 : job.retries + 1;
@@ -172,9 +172,7 @@ std::string too_large_reason(const State& state, const JobEntry& job) {
 void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
                         (kMemoryFill * static_cast<double>(std::max<uint64_t>(state.memory_bytes, 1)));
-  // A proof with fewer members would only have fewer stretches open.
-  const uint32_t in_memory =
-      state.in_service == 0 || job.progress.by == SearchBy::kStretches ? 1 : std::ceil(filled);
+  const uint32_t in_memory = state.in_service == 0 ? 1 : std::ceil(filled);
   // A need grows by half at least, since each step costs a move.
   uint32_t& peak = job.note.peak_need;
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)
@@ -191,7 +189,7 @@ void check_fit(State& state, JobEntry& job) {
   };
   if (std::ranges::any_of(job.members, is_crowded)) {
     job.crowded_until_ms = state.now_ms + kCrowdedMs;
-    job.crowded_stretches |= job.progress.is_unordered();
+    job.crowded_cells |= job.progress.is_unordered();
   }
   if (job.is_in(MemberPhase::kNeedsRoom) && job.phase != Phase::kSuspending && !job.found) {
     take_shortage(state, job);

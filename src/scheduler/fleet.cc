@@ -95,7 +95,11 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
     holder = "the worker " + first_line();
     if (scheduler) scheduler->other_build(printable(first_line()));
   } else if (stage == Stage::kOtherBuild) {
-    coordinator_.exchange_bookmark(first_line(kMaxBookmarkBytes), holder);  // It is still a witness.
+    // It is still a witness.
+    const std::string shown = first_line(kMaxBookmarkBytes);
+    const net::ByteView bar_list = frame.subspan(std::min(frame.size(), shown.size() + 1));
+    coordinator_.exchange_bookmark(shown, holder);
+    coordinator_.exchange_bar_list({bar_list.begin(), bar_list.end()}, holder);
     close(link);
   } else if (stage == Stage::kUnnamed) {
     stage = Stage::kUnshown;

@@ -41,6 +41,7 @@ struct JobSpec {
   bool not_reached = false;  // As Cause::kNotReached.
   JobId weakens = 0;         // The job whose submission asked for this one, if any.
   SharedLimit shared{};
+  bool no_induction = false;
 };
 
 // How a job ended.
@@ -52,10 +53,11 @@ struct JobResult {
   std::vector<uint8_t> next_stage;
   Reach whole;  // If that one is a proof or of a part, how far the whole has been searched; otherwise 0.
   bool of_part = false;
-  std::string next_purpose;       // As JobPlan::purpose().
-  std::string next_name;          // One word for that search, under which its cost is listed.
-  uint64_t expected_states = 0;   // Of that search, by a counted estimate; 0 if there is none.
-  std::vector<std::string> news;  // As JobPlan::news().
+  std::string next_purpose;        // As JobPlan::purpose().
+  std::string next_name;           // One word for that search, under which its cost is listed.
+  bool next_in_any_order = false;  // As SearchLimits::any_order.
+  uint64_t expected_states = 0;    // Of that search, by a counted estimate; 0 if there is none.
+  std::vector<std::string> news;   // As JobPlan::news().
   // The scheduler fills these in.
   std::vector<WorkerIdentity> searched_by;  // Every worker that has had a part in any of its searches.
   uint32_t attempt = 0;

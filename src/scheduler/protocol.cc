@@ -25,8 +25,9 @@ T message_in(std::span<const uint8_t> frame) {
 }  // namespace
 
 std::string identity_of(const JobSpec& job) {
-  const std::string bytes = wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth,
-                                         job.exhaustive, job.time.shortest_trace, job.stage, job.attempt);
+  const std::string bytes =
+      wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth, job.exhaustive,
+                   job.no_induction, job.time.shortest_trace, job.stage, job.attempt);
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
@@ -36,7 +37,11 @@ std::string id_of_secret(const std::string& secret) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
-WorkerIdentity identity_of(const Hello& hello) { return {hello.name, id_of_secret(hello.secret)}; }
+WorkerIdentity identity_of(const Hello& hello) {
+  WorkerIdentity worker{hello.name, id_of_secret(hello.secret)};
+  for (const std::string& secret : hello.former_secrets) worker.former.push_back(id_of_secret(secret));
+  return worker;
+}
 
 std::vector<uint8_t> encode(const FromWorker& message) { return frame_of(wire::encode(message)); }
 std::vector<uint8_t> encode(const ToWorker& message) { return frame_of(wire::encode(message)); }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -65,8 +66,10 @@ struct TaskReport {
   bool searched = false;   // It has the search's outcome, and is making the result.
   MemberStatus status;
   std::optional<Failed> failure;
-  uint32_t saved_names = 0;  // As in Group.
+  uint64_t names_digest = 0;  // As in Group.
   ActivityTimes activities{};
+  uint64_t cycle_states = 0;  // What its search for fair cycles has met so far.
+  std::string sources{};      // Where the job's states come from, if this member has sampled them.
 };
 
 struct Report {
@@ -97,6 +100,7 @@ struct Hello {
   bool is_spot = false;      // It was given a --lifetime.
   bool was_revoked = false;  // Its folder has had a Refusal for good, perhaps under another id or key.
   std::vector<std::string> former_secrets{};  // As in worker/own_secret.h.
+  std::map<JobId, uint64_t> names_digests{};  // Of the last group in which it wrote each job's logs.
 };
 
 std::string id_of_secret(const std::string& secret);
@@ -107,7 +111,7 @@ struct Finished {
   JobId job = 0;
   std::string identity;
   JobResult result;
-  uint32_t saved_names = 0;  // As in Group.
+  uint64_t names_digest = 0;  // As in Group.
 };
 
 // A search has ended, and what is left is to make its result. Sent again after each Hello, unless it has
@@ -190,8 +194,9 @@ struct Group {
   bool trial = false;  // The job is not known to be large.
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;  // How long the job has run so far.
-  // How many of the job's workers its saved note names. A scheduler that knows of fewer has lost the note.
-  uint32_t saved_names = 0;
+  // Of the workers that the job's saved note names, or 0. A scheduler that does not know it has lost the
+  // note.
+  uint64_t names_digest = 0;
 };
 
 struct Assign {

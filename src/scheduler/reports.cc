@@ -51,15 +51,14 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   // A leader that has not yet closed a level knows nothing of the job's size.
   const MemberStatus before = std::exchange(job.progress, status);
   if (status.group_memory_bytes == 0) job.progress.group_memory_bytes = before.group_memory_bytes;
+  if (status.state_s == 0) job.progress.state_s = before.state_s;
   if (status.phase == MemberPhase::kForming && status.closed_levels == 0) {
     job.progress.closed_levels = before.closed_levels;
     job.progress.states = before.states;
   }
   note_lost_work(job, before.states);
-  note.had_stretches |= status.is_unordered();
-  // Fewer members would only have fewer stretches open.
-  const uint64_t needed_bytes =
-      status.group_memory_bytes / (status.by == SearchBy::kStretches ? job.members.size() : 1);
+  note.had_cells |= status.is_unordered();
+  const uint64_t needed_bytes = status.group_memory_bytes;
   if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
@@ -74,7 +73,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   }
   if (!status.is_unordered()) sample_level(job, status);
   if (job.progress_term != job.term || job.changed()) return;
-  // Members of a search by stretches are released one by one, and most of them soon.
+  // Members of a search in no order are released one by one, and most of them soon.
   if (status.is_unordered() && state.now_ms - job.assigned_ms < state.move_ms(job, job.size()) &&
       2 * std::ssize(status.released) <= std::ranges::count_if(job.members, &MemberEntry::leaving))
     return;
@@ -104,8 +103,8 @@ void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   if (job == nullptr) return state.order(worker, Forget{task.job});
   if (job->note.identity == task.identity) {
     if (task.leader) state.note_finding(*job, task.status.finding, task.status.fit);
-    state.note_walk(*job, task.status.walk);
-    begin_again_if_unnamed(state, *job, task.saved_names);
+    state.note_walk(*job, task.status);
+    begin_again_if_unnamed(state, *job, task.names_digest);
   }
   if (job->note.identity != task.identity) {
     if (job->member_on(worker) != nullptr) return;
@@ -203,7 +202,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   }
   worker.name = hello.name;
   worker.lasting_id = identity_of(hello).id;
-  worker.former_ids = former_ids_of(hello);
+  worker.former_ids = identity_of(hello).former;
   worker.address = hello.address;
   worker.domain = hello.domain;
   worker.key = hello.key;
@@ -228,6 +227,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   }
   resume_members(state, worker, hello.report);
   take_report(state, worker, hello.report);
+  clear_unnamed_logs(state, worker, hello);
   state.urgent = true;
   return &worker;
 }
@@ -266,7 +266,7 @@ void take_outcome(State& state, const WorkerEntry& worker, Searched searched) {
   state.note_finding(*job, searched.finding);
   job->progress.closed_levels = std::max(job->progress.closed_levels, searched.outcome.depth + 1);
   job->progress.states = std::max(job->progress.states, searched.outcome.states);
-  job->note.searched_by.insert(worker.identity());
+  add_name(job->note, worker.identity());
   state.note_outcome(*job, std::move(searched.outcome));
   if (job->members.empty() || job->phase == Phase::kDescribing) return;
   state.dismiss_recruits(*job);
@@ -287,9 +287,9 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
   JobEntry* job = state.find(finished.job);
   if (job == nullptr) return state.order(worker, Forget{finished.job});
   if (job->note.identity != finished.identity) return;
-  if (finished.result.trace.empty() && begin_again_if_unnamed(state, *job, finished.saved_names)) return;
+  if (finished.result.trace.empty() && begin_again_if_unnamed(state, *job, finished.names_digest)) return;
   worker.failed_jobs = 0;
-  job->note.searched_by.insert(worker.identity());
+  add_name(job->note, worker.identity());
   acquit(state, *job);
   if (finished.result.next_stage.empty()) {
     state.end(*job, std::move(finished.result));
@@ -300,12 +300,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
       take_early_trace(state, {finished.job,
                                finished.identity,
                                {finished.result.json, finished.result.trace, finished.result.gist}});
-    begin_search(state, *job, std::move(finished.result.next_stage), std::move(finished.result.next_purpose));
-    job->note.whole = finished.result.whole;
-    job->note.news = std::move(finished.result.news);
-    job->note.of_part = finished.result.of_part;
-    job->note.name = std::move(finished.result.next_name);
-    job->note.expected_states = finished.result.expected_states;
+    begin_search(state, *job, std::move(finished.result));
   }
 }
 

@@ -18,7 +18,11 @@ constexpr int64_t kLongCompileMs = 10'000;
 // A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
 constexpr int64_t kLongestLeavingMs = 120'000;
 constexpr int64_t kLongLeavingMs = 10'000;
-constexpr int64_t kLongestPatienceMs = 15'000;  // Most jobs that outgrow their trials end sooner.
+// For so long at most a job goes without the members of a proof by cells: as a guest, or far below its share.
+constexpr int64_t kPatienceOfAGuestMs = 45'000;
+constexpr int64_t kPatienceOfAGroupMs = 100'000;
+constexpr int64_t kMeasuringMs =
+    10'000;  // Before that, a proof may be too young to know how many it can use.
 
 // Stable. It finds each key once, in the order that the items had.
 template <typename Item>
@@ -36,7 +40,7 @@ uint32_t short_of(const JobEntry& job, uint32_t workers) {
   return workers - std::min<uint32_t>(workers, job.size() + job.recruits.size());
 }
 
-// The job's workers that were told to leave some time ago, and are still in a long level or stretch.
+// The job's workers that were told to leave some time ago, and are still in a long level or run.
 uint32_t lingering_in(const State& state, const JobEntry& job) {
   if (job.progress.phase != MemberPhase::kSearching) return 0;
   return std::ranges::count_if(job.members, [&](const MemberEntry& member) {
@@ -47,11 +51,9 @@ uint32_t lingering_in(const State& state, const JobEntry& job) {
 
 // The most work that a member's leaving can lose.
 int64_t stake_ms(const JobEntry& job) {
-  if (job.progress.by != SearchBy::kCells) return 0;
+  if (!job.goes_by_cells()) return 0;
   return static_cast<int64_t>(1000 * work_done_s(job)) / std::max(job.size(), 1U);
 }
-
-int64_t patience_ms(const JobEntry& giver) { return std::min(stake_ms(giver), kLongestPatienceMs); }
 
 // Whether a job that is gathering its holders counts on this one.
 bool is_counted_on(const State& state, const WorkerEntry& worker) {
@@ -116,7 +118,7 @@ class Resizer {
       } else if (share.need > 0) {
         running_.push_back(share);
       } else {
-        if (job.members.empty()) add_guests(state, job, 1);
+        if (job.members.empty()) add_guests(state, job, job.need());
         if (!job.members.empty()) state.enter(job, Phase::kBorrowing);
       }
     }
@@ -149,7 +151,7 @@ class Resizer {
       return std::tuple(stake_ms(*s.job), state_.move_ms(*s.job, s.target), s.job->id());
     });
     for (const Allotment& share : running_) {
-      shrink(share);
+      share.job->goes_by_cells() ? shrink_cells(share) : shrink(share);
       stand_in(share);
       refill_reserve(share);
       replace_slow(share);
@@ -176,7 +178,7 @@ class Resizer {
     if (count == 0) return;
     std::erase_if(free_, [&](WorkerEntry* worker) {
       if (count == 0 || !state_.suits(job, *worker) || !suits(*worker)) return false;
-      // In a search by stretches, nobody waits for a member that compiles.
+      // In no order, nobody waits for a member that compiles.
       const bool joins_now = is_forming(job) || job.progress.is_unordered() || has_part(job, *worker);
       joins_now ? state_.settle(job, *worker) : state_.recruit(job, *worker);
       --count;
@@ -273,7 +275,8 @@ class Resizer {
 
   // A guest gets most of its host's core. So it waits for a worker of its own as long as that would cost.
   uint32_t lacking_for(const JobEntry& giver) const {
-    const auto may_wait = [&](int64_t waited_ms) { return waited_ms < patience_ms(giver); };
+    const int64_t patience_ms = std::min(stake_ms(giver), kPatienceOfAGuestMs);
+    const auto may_wait = [&](int64_t waited_ms) { return waited_ms < patience_ms; };
     return lacking_ - std::ranges::count_if(guests_waits_ms_, may_wait);
   }
 
@@ -313,9 +316,41 @@ class Resizer {
     const uint32_t step = spare_and_swift(short_of(job, share.target));
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
     if (is_forming(job) || recruiting || growth_pays(state_, share, step)) take_swift(job, step);
+    const std::optional<int64_t> owed_ms = std::exchange(job.owed_ms, {});
+    usable_ += short_of(job, share.target);
     if (2 * short_of(job, share.target) <= job.size() + 1) return;
     wished_ += short_of(job, share.target);
-    oldest_wish_ms_ = std::max(oldest_wish_ms_, state_.now_ms - job.arrived_ms);
+    const uint32_t due = std::min(share.target, equal_share());
+    if (2 * job.size() >= due) return;
+    owed_ += short_of(job, due);
+    job.owed_ms = owed_ms.value_or(state_.now_ms);
+    longest_owed_ms_ = std::max(longest_owed_ms_, state_.now_ms - *job.owed_ms);
+  }
+
+  uint32_t equal_share() const { return state_.in_service / running_.size(); }
+
+  // It gives up what others need, and what it cannot use. Beyond that it only mends a split that is unjust
+  // both by the targets and by equal shares, once the other job has waited as long as the leavers' work would
+  // take.
+  void shrink_cells(const Allotment& share) {
+    JobEntry& job = *share.job;
+    const uint32_t supply = free_.size() + coming_;
+    const auto give = [&](uint32_t wanted, uint32_t least) {
+      if (wanted <= supply) return;
+      coming_ += release_down_to(job, std::max(least, job.size() - std::min(wanted - supply, job.size())));
+    };
+    const uint32_t due = std::max(share.target, equal_share());
+    const int64_t patience_ms = std::min(stake_ms(job), kPatienceOfAGroupMs);
+    if (owed_ > 0 && job.is_steady() && longest_owed_ms_ >= patience_ms &&
+        state_.now_ms - job.assigned_ms >= patience_ms / 2) {
+      give(lacking_ + owed_, due);
+    } else if (const uint32_t useful = std::max(job.progress.useful_members, share.need);
+               2 * job.size() / 3 > useful && job.is_steady() &&
+               state_.now_ms - job.assigned_ms >= kMeasuringMs) {
+      give(lacking_ + usable_, useful);
+    } else if (!job.is_in(MemberPhase::kNeedsRoom)) {
+      give(lacking_for(job), share.need);
+    }
   }
 
   // A group above its target shrinks at once if another lacks what it needs, and when that is cheap if
@@ -323,21 +358,15 @@ class Resizer {
   void shrink(const Allotment& share) {
     JobEntry& job = *share.job;
     const size_t supply = free_.size() + coming_;
-    const uint32_t lacking = lacking_for(job);
-    const bool needed = lacking > supply && !job.is_in(MemberPhase::kNeedsRoom);
+    const bool needed = lacking_ > supply && !job.is_in(MemberPhase::kNeedsRoom);
     const uint32_t size = job.size();
     const bool wished = lacking_ + wished_ > supply && size > share.target + share.target / 4;
-    const bool is_cheap =
-        wished && job.is_steady() && state_.may_shrink(job) && oldest_wish_ms_ >= patience_ms(job);
-    if (!needed && !is_cheap) return;
+    if (!needed && !(wished && job.is_steady() && state_.may_shrink(job))) return;
     if (size + job.recruits.size() > share.target) {
       coming_ += job.recruits.size();
       state_.dismiss_recruits(job);
     }
-    // One whose leavers' work is lost gives up no more than it must.
-    const size_t most =
-        job.progress.by == SearchBy::kCells && !is_cheap ? std::min<size_t>(lacking - supply, size) : size;
-    coming_ += release_down_to(job, std::max<uint32_t>(share.target, size - most));
+    coming_ += release_down_to(job, share.target);
   }
 
   // No job waits for leavers that linger while a quicker group has more than it needs.
@@ -350,12 +379,12 @@ class Resizer {
         release_down_to(job, job.size() - std::min({lacking_ - soon, lingering_, job.size() - share.need}));
   }
 
-  // Proofs give up members at little cost, so half comes from them. The rest waits for a job to end.
+  // Hunts give up members at little cost, so half comes from them. The rest waits for a job to end.
   void refill_reserve(const Allotment& share) {
     JobEntry& job = *share.job;
     const uint32_t supply = free_.size() + coming_;
     const uint32_t wanted = lacking_ + (state_.reserve() + 1) / 2;
-    if (supply >= wanted || job.progress.by != SearchBy::kStretches || !job.is_steady() ||
+    if (supply >= wanted || job.progress.by != SearchBy::kRuns || !job.is_steady() ||
         job.size() <= share.target)
       return;
     coming_ += release_down_to(job, job.size() - std::min(wanted - supply, job.size() - share.target));
@@ -369,7 +398,7 @@ class Resizer {
     for (const MemberId id : job.progress.slow) {
       if (job.member(id) == nullptr || !job.member(id)->stays() || !job.member(id)->worker->guests.empty())
         continue;
-      state_.mark_slow(*job.member(id)->worker);
+      state_.mark_slow(*job.member(id)->worker, job.goes_by_cells() ? job.size() : 0);
       if (job.progress.level_work_s > kShortLevelS * job.size()) continue;
       if (job.size() > job.need() && spare_and_swift() == 0) {
         job.member(id)->leaving = true;
@@ -435,8 +464,10 @@ class Resizer {
   bool has_waited_ = false;               // Some job has lacked workers for kLongestLeavingMs.
   uint32_t lacking_ = 0;                  // Workers that jobs need and have not got.
   std::vector<int64_t> guests_waits_ms_;  // Of those jobs that go on as guests meanwhile.
-  uint32_t wished_ = 0;                   // Workers that groups far below their target could use.
-  int64_t oldest_wish_ms_ = 0;            // The age of the oldest of those jobs.
+  uint32_t usable_ = 0;                   // Workers that groups below their target could use.
+  uint32_t wished_ = 0;                   // The same, for those that are far below.
+  uint32_t owed_ = 0;                     // The same, as far as equal shares would give them those too.
+  int64_t longest_owed_ms_ = 0;           // Of those jobs.
 };
 
 }  // namespace

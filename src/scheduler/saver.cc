@@ -9,7 +9,7 @@
 
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reach, states, depth)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerIdentity, name, id, former)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fit, members, partitions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerTime, seconds, idle_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityTimes, us)
@@ -26,10 +26,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 best_levels, best_traced, crashes, strikes, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
-                                                of_part, had_stretches, spent_ms, earlier_bytes, whole,
-                                                attempt, searched_by, fit, walk, turn_ms, searches, purpose,
-                                                has_group, next_try_ms, cost, name, expected_states, held_s,
-                                                activities, lost_work_s, news)
+                                                of_part, had_cells, spent_ms, earlier_bytes, whole, attempt,
+                                                searched_by, names_digests, fit, walk, turn_ms, searches,
+                                                purpose, has_group, next_try_ms, cost, name, expected_states,
+                                                held_s, activities, lost_work_s, news)
 
 namespace {
 

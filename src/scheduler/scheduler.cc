@@ -219,8 +219,6 @@ std::set<WorkerIdentity> Scheduler::identify(const std::set<std::string>& names_
   return find_workers(state_, names_or_ids);
 }
 
-std::vector<std::vector<std::string>> Scheduler::lineages() const { return find_lineages(state_); }
-
 void Scheduler::cancel(JobId id, const std::string& reason) {
   JobEntry* job = state_.find(id);
   if (job == nullptr) return;

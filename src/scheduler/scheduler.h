@@ -40,7 +40,6 @@ class Scheduler {
   // Gives all the workers that are revoked by now. See revoking.h for this and the next two.
   void revoke(RevokedWorkers revoked);
   std::set<WorkerIdentity> identify(const std::set<std::string>& names_or_ids) const;
-  std::vector<std::vector<std::string>> lineages() const;
 
   std::optional<JobStatus> status(JobId id) const;
   FleetStatus status() const;

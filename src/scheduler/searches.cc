@@ -14,12 +14,11 @@ namespace {
 constexpr int64_t kLongestConclusionMs = 3000;
 
 // A job with no group keeps its holders, so as to go back to them. drains.h sees to those that drain.
-void trim_group(State& state, JobEntry& job) {
+void trim_group(State& state, JobEntry& job, bool keeps_spares) {
   state.dismiss_recruits(job);
   if (job.phase == Phase::kDescribing && job.spec->workers > 1) state.remove_members(job);
   for (const MemberEntry& member : std::vector(job.members.rbegin(), job.members.rend())) {
-    // The next search may go by levels, which so many would only slow.
-    const bool is_spare = job.progress.is_unordered() && member.id != job.leader && job.size() > job.need();
+    const bool is_spare = !keeps_spares && member.id != job.leader && job.size() > job.need();
     if ((member.leaving || is_spare) && !member.drains()) state.remove_member(job, *member.worker);
   }
   for (const auto& [name, holder] : std::map(job.holders)) {
@@ -51,26 +50,36 @@ JobNote lasting_part(JobNote note) {
           .earlier_bytes = std::max(note.earlier_bytes, note.peak_bytes),
           .attempt = note.attempt,
           .searched_by = std::move(note.searched_by),
+          .names_digests = std::move(note.names_digests),
           .strikes = std::move(note.strikes),
           .stage = std::move(note.stage),
           .searches = note.searches,
           .cost = std::move(cost)};
 }
 
-void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose) {
-  trim_group(state, job);
-  if (job.progress.is_unordered()) job.progress = {};
+void begin_search(State& state, JobEntry& job, JobResult next) {
+  // So many workers would only slow a search by levels. But a proof that lets them go does not get them back.
+  const bool is_like = job.goes_by_cells() ? next.next_in_any_order : !job.progress.is_unordered();
+  trim_group(state, job, is_like);
+  if (!is_like) job.progress = {};
   job.note = lasting_part(std::move(job.note));
   ++job.note.searches;
-  job.note.purpose = std::move(purpose);
+  job.note.purpose = std::move(next.next_purpose);
+  job.note.whole = next.whole;
+  job.note.news = std::move(next.news);
+  job.note.of_part = next.of_part;
+  job.note.name = std::move(next.next_name);
+  job.note.expected_states = next.expected_states;
   JobSpec spec = *job.spec;
-  spec.stage = job.note.stage = std::move(stage);
+  spec.stage = job.note.stage = std::move(next.next_stage);
   spec.attempt = job.note.attempt;
   job.note.identity = identity_of(spec);
   job.spec = std::make_shared<const JobSpec>(std::move(spec));
   static_cast<SearchEntry&>(job) = {.earlier_states = job.progress.states,
-                                    .progress = {.level_work_s = job.progress.level_work_s,
+                                    .progress = {.by = job.progress.by,
+                                                 .level_work_s = job.progress.level_work_s,
                                                  .ahead_s = job.progress.ahead_s,
+                                                 .state_s = job.progress.state_s,
                                                  .useful_members = job.progress.useful_members}};
   state.restart_members(job);
   state.unsaved.insert({Record::kNote, job.id()});
@@ -102,7 +111,9 @@ void begin_again(State& state, JobEntry& job) {
   job.saved_names = 0;
   job.note.spent_ms = job.noted_spent_ms = 0;
   job.time_up_ms.reset();
-  begin_search(state, job, {}, "the first one again, since a worker that had a part in it may be revoked");
+  begin_search(state, job,
+               {.next_purpose = "the first one again, since a worker that had a part in it may be revoked",
+                .next_name = JobNote().name});
 }
 
 // The group is of no use if the outcome came from outside it, as it can under a new scheduler. The leader

@@ -6,8 +6,8 @@
 namespace ringcheck::fleet {
 
 // Drops all that is known of the job's search, but not of its size or the machines. Its members start the
-// search that `stage` names.
-void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose);
+// search that `next` names.
+void begin_search(State& state, JobEntry& job, JobResult next);
 
 // Ends the search from outside. A guest then asks the job's plan what follows from that, and replays what
 // random runs had found.

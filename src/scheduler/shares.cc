@@ -14,11 +14,19 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kNewMs = 4000;
+constexpr int64_t kNewCellsMs = 15'000;  // By then the jobs that came with it have begun their proofs.
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 200;
 constexpr double kLevelDrag = 2;  // A group that goes by levels keeps about half of its members' speed.
 constexpr double kLead = 2;       // Times what a job would take on all the workers that it can use.
 constexpr double kUnknownWeight = 0.5;
+constexpr double kCheapestStateS = 2e-6;
+constexpr double kLikelyStateS = 7e-6;
+constexpr double kDearStateS = 10e-6;  // A member then takes five minutes to fill.
+constexpr double kReportedS = 5;       // For each member.
+constexpr double kLargeGroup = 200;    // Each lap's end stops a larger one for long.
+constexpr double kLongLevelS = 2;
+constexpr double kWaitingShare = 0.2;
 constexpr uint32_t kWorkersPerBorrower = 8;
 constexpr int64_t kAssuredLoanMs = 20'000;
 constexpr int64_t kLeastStallMs = 60'000;
@@ -93,8 +101,31 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
   return line;
 }
 
+// The leader's figure is of its present lap, whose first states are dear. The members' reports come late.
+double weight_of_cells(const JobEntry& job) {
+  const MemberStatus& progress = job.progress;
+  const double done_s = work_done_s(job);
+  const double state_s = progress.state_s == 0 ? kLikelyStateS
+                         : done_s < kReportedS * job.size()
+                             ? progress.state_s
+                             : done_s / static_cast<double>(progress.states + 1);
+  return std::pow(std::clamp(state_s, kCheapestStateS, kDearStateS), -2);
+}
+
+// Newcomers to a search by levels wait until its level ends, while a proof by cells could use them at once.
+// So they may waste only a part of what it has done.
+uint32_t most_beside_cells(const JobEntry& job) {
+  const MemberStatus& progress = job.progress;
+  if (progress.is_unordered() || job.size() == 0) return UINT32_MAX;
+  const double level_share =
+      static_cast<double>(progress.width + 1) / static_cast<double>(progress.states + 1);
+  if (level_share * work_done_s(job) / job.size() < kLongLevelS) return UINT32_MAX;
+  const double growth = job.is_steady() ? std::min<double>(kWaitingShare / level_share, job.usable) : 0;
+  return static_cast<uint32_t>(std::ceil(job.size() * (1 + growth)));
+}
+
 // The most workers that it can use. While other jobs are still on trial, a new one leaves them their part.
-uint32_t most_useful(const State& state, const JobEntry& job, bool trials) {
+uint32_t most_useful(const State& state, const JobEntry& job, bool trials, double all_weights) {
   if (job.spec->workers > 0) return 0;
   // Spare workers come and go, and a job that keeps being set back would do nothing but move.
   if (job.progress.phase == MemberPhase::kTracing || job.phase == Phase::kConcluding ||
@@ -102,8 +133,15 @@ uint32_t most_useful(const State& state, const JobEntry& job, bool trials) {
     return job.size();
   // A few too many cost little, while a later move to add only those few would never pay.
   const uint32_t useful = job.progress.useful_members;
-  const uint32_t most = useful + useful / 2 >= state.in_service ? job.usable : std::min(useful, job.usable);
-  if (!trials || state.now_ms - job.arrived_ms > kNewMs) return most;
+  uint32_t most = useful + useful / 2 >= state.in_service ? job.usable : std::min(useful, job.usable);
+  // However dear a level is, each of its states has one member.
+  if (!job.progress.is_unordered())
+    most = std::min<uint64_t>(most, std::max<uint64_t>(job.progress.width, 1));
+  const int64_t age_ms = state.now_ms - job.arrived_ms;
+  if (job.goes_by_cells() && age_ms < kNewCellsMs)
+    return static_cast<uint32_t>(
+        std::min<double>(most, state.in_service * weight_of_cells(job) / all_weights));
+  if (!trials || age_ms > kNewMs) return most;
   return std::min<uint32_t>(most, state.in_service / state.jobs.size());
 }
 
@@ -141,7 +179,8 @@ void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   for (const Allotment& share : shares) {
     JobEntry& job = *share.job;
     const bool fits = 2 * job.note.peak_bytes <= state.memory_bytes &&
-                      (!job.members.empty() || job.need() == 1) && !job.is_in(MemberPhase::kNeedsRoom);
+                      (!job.members.empty() || job.need() == 1 || job.spec->workers > 0) &&
+                      !job.is_in(MemberPhase::kNeedsRoom);
     if (share.need > 0 || job.runs() || !fits) continue;
     const int64_t age_ms = state.now_ms - job.arrived_ms;
     if (job.note.served_ms < kShortMs && age_ms < 3 * kShortMs) jobs.push_back(&job);
@@ -190,16 +229,36 @@ std::vector<double> work_of(const std::vector<Allotment>& shares) {
   return work_s;
 }
 
+// Their work only sets the proofs by cells, as a whole, against the other jobs.
+std::vector<double> weights_of(const std::vector<Allotment>& shares) {
+  std::vector<double> weights = work_of(shares);
+  std::vector<size_t> cells;
+  double logs = 0;
+  double sum = 0;
+  for (size_t index = 0; index < shares.size(); ++index) {
+    const JobEntry& job = *shares[index].job;
+    if (shares[index].need == 0 || !job.goes_by_cells()) continue;
+    cells.push_back(index);
+    logs += std::log(weights[index] + 1);
+    sum += weights[index] = weight_of_cells(job);
+  }
+  const auto count = static_cast<double>(cells.size());
+  for (const size_t index : cells) weights[index] *= std::exp(logs / count) * count / sum;
+  return weights;
+}
+
 // Each spare worker goes to the job that would end last, but first to those that make do. A job that can use
 // few workers cannot catch up, so it gets a lead, and the night ends with those that can use any number.
 void divide_rest(std::vector<Allotment>& shares, uint32_t left) {
-  const std::vector<double> work_s = work_of(shares);
+  const std::vector<double> weights = weights_of(shares);
   std::priority_queue<std::tuple<bool, double, size_t>> claims;
   const auto claim = [&](size_t index) {
     const Allotment& share = shares[index];
     if (share.target >= share.most) return;
     const double lead = kLead / std::max(share.job->progress.useful_members, 1U);
-    claims.emplace(share.target < share.job->need(), work_s[index] * (1.0 / share.target + lead), index);
+    const double damping =
+        share.job->goes_by_cells() ? std::pow(std::min(kLargeGroup / share.target, 1.0), 2) : 1;
+    claims.emplace(share.target < share.job->need(), weights[index] * (damping / share.target + lead), index);
   };
   for (size_t index = 0; index < shares.size(); ++index) claim(index);
   for (; left > 0 && !claims.empty(); --left) {
@@ -218,6 +277,9 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
   uint32_t promised = 0;  // Those of them that the jobs so far may soon want, or cannot cheaply give up.
   uint64_t usable = 0;    // How many workers those jobs could keep busy.
   bool blocked = false;
+  double all_weights = 0;  // As if each open job were to be a proof by cells.
+  for (const auto& [id, job] : state.jobs) all_weights += weight_of_cells(job);
+  const bool has_cells = std::ranges::any_of(large, &JobEntry::goes_by_cells);
   for (JobEntry* job : line_up(state, large)) {
     const uint32_t need = job->need();
     uint32_t granted = 0;
@@ -234,9 +296,12 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     } else {
       job->waiting = fmt::format("{} that other jobs are leaving", counted(need, "worker"));
     }
-    const uint32_t most =
-        granted == 0 ? 0 : std::max(need, most_useful(state, *job, state.jobs.size() > large.size()));
-    const uint32_t kept = job->progress.by == SearchBy::kCells || state.may_shrink(*job) ? 0 : job->size();
+    uint32_t most =
+        granted == 0
+            ? 0
+            : std::max(need, most_useful(state, *job, state.jobs.size() > large.size(), all_weights));
+    if (has_cells && granted > 0) most = std::max(need, std::min(most, most_beside_cells(*job)));
+    const uint32_t kept = job->goes_by_cells() || state.may_shrink(*job) ? 0 : job->size();
     promised += std::min(std::max(need + need / 2, kept), most) - granted;
     left -= granted;
     usable += most;

@@ -4,6 +4,10 @@
 // workers to grow into. So few are begun, and those are finished. A small group wastes the least, so a job
 // gets more workers than its memory calls for only from what is then left.
 //
+// A proof by cells gains members for little and loses them dearly, so what it is given it keeps. Its size is
+// often forecast 30 times off, but the cost of its states is known at once. So the cheapest go first: they
+// fill their workers' memory within two minutes, and should be over by then. Dear ones grow as those end.
+//
 // But a job may have no end. So one that has had a long turn while another has long waited loses its place.
 // Each of its turns is as long as all before it, so it is set aside only a few times.
 #pragma once

@@ -9,16 +9,15 @@
 #include "base/wire.h"
 #include "report/result.h"
 #include "scheduler/costs.h"
-#include "scheduler/work_ahead.h"
+#include "scheduler/revoking.h"
 
 namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
+constexpr uint32_t kHeldUpCheaply = 4;
 constexpr int64_t kSearchPerShrink = 10;
-constexpr double kCheapWorkS = 100;
-constexpr int64_t kCalmOfCellsMs = 200'000;  // A hand-over can stop the whole group for 20 s.
 constexpr int64_t kChangeGapMsPerMember = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr int64_t kReserveLastsMs = 60'000;
@@ -102,11 +101,14 @@ bool State::quiet(const WorkerEntry& worker) const { return now_ms - worker.repo
 
 bool State::silent(const WorkerEntry& worker) const { return now_ms - worker.heard_ms >= kQuietMs; }
 
-void State::mark_slow(WorkerEntry& worker) {
-  if (slow(worker)) return;
-  host.log(fmt::format("worker {} is slow", worker.name));
-  if (now_ms - worker.slow_until_ms > kSlowMs << 5) worker.times_slow = 0;
-  worker.slow_until_ms = now_ms + (kSlowMs << std::min(worker.times_slow++, 5U));
+void State::mark_slow(WorkerEntry& worker, uint32_t held_up) {
+  if (!slow(worker)) {
+    host.log(fmt::format("worker {} is slow", worker.name));
+    if (now_ms - worker.slow_until_ms > kSlowMs << 5) worker.times_slow = 0;
+    worker.slow_until_ms = now_ms + (kSlowMs << std::min(worker.times_slow++, 5U));
+  }
+  const int64_t shunned_ms = std::min(kSlowMs * (held_up / kHeldUpCheaply), kSlowMs << 5);
+  worker.slow_until_ms = std::max(worker.slow_until_ms, now_ms + shunned_ms);
 }
 
 bool State::ready(const WorkerEntry& worker) const {
@@ -164,8 +166,6 @@ int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
 }
 
 bool State::may_shrink(const JobEntry& job) const {
-  if (job.progress.by == SearchBy::kCells && work_done_s(job) > kCheapWorkS)
-    return now_ms - job.assigned_ms >= kCalmOfCellsMs;
   const int64_t moves = job.progress.is_unordered() ? 1 : kSearchPerShrink;
   return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }
@@ -364,7 +364,7 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   for (const MemberEntry& member : job.members) {
     (member.leaving ? assignment.leaving : assignment.members).push_back(member.id);
     group->peers.push_back(member.peer());
-    job.note.searched_by.insert(member.worker->identity());
+    add_name(job.note, member.worker->identity());
   }
   job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
   job.note.group_size = job.members.size();
@@ -385,7 +385,7 @@ void State::publish(JobEntry& job) {
     job.unsent = job.members.empty() ? nullptr : next_group(job, losses);
   if (job.unsent == nullptr) return;
   const bool waits = job.awaits_note();
-  job.unsent->saved_names = job.saved_names;
+  job.unsent->names_digest = saved_names_digest(job);
   for (MemberEntry& member : job.members) {
     if (!member.started) {
       Start start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt};
@@ -407,10 +407,14 @@ void State::note_finding(JobEntry& job, const std::string& finding, Fit fit) {
   notes_are_urgent = true;
 }
 
-void State::note_walk(JobEntry& job, const std::vector<uint8_t>& walk) {
-  if (walk.size() <= job.note.walk.size()) return;
-  job.note.walk = walk;
-  unsaved.insert({Record::kNote, job.id()});
+// A hunt's seeds close too often to save each time, so they wait for the next note.
+void State::note_walk(JobEntry& job, const MemberStatus& status) {
+  if (status.by == SearchBy::kRuns) {
+    if (!status.walk.empty() && status.closed_levels > job.note.best_levels) job.note.walk = status.walk;
+  } else if (status.walk.size() > job.note.walk.size()) {
+    job.note.walk = status.walk;
+    unsaved.insert({Record::kNote, job.id()});
+  }
 }
 
 void State::note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome) {

@@ -107,7 +107,7 @@ struct WorkerEntry {
   uint32_t failed_jobs = 0;  // Those that failed here and not elsewhere, since it last gave a result.
   int64_t served_ms = 0;     // When it was last in service.
 
-  WorkerIdentity identity() const { return {name, lasting_id}; }
+  WorkerIdentity identity() const { return {name, lasting_id, former_ids}; }
   // Whether its jobs are to move off it, by an order or because it is about to stop.
   bool drains() const { return draining || stopping; }
   bool in_service() const { return present && !drains() && sickness.empty(); }
@@ -171,6 +171,7 @@ struct JobNote {
   uint64_t earlier_bytes = 0;            // The peak of its earlier searches.
   uint32_t attempt = 0;                  // As in JobSpec.
   std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().
+  std::vector<uint64_t> names_digests;   // Of `searched_by` after each addition, in all attempts.
   Strikes strikes;
   std::vector<uint8_t> stage;  // As in JobSpec.
   uint32_t searches = 1;       // How many it has begun.
@@ -186,7 +187,7 @@ struct JobNote {
   double held_s = 0;              // Workers times seconds,
   ActivityTimes activities;       // and what its members have reported of them.
   double lost_work_s = 0;         // Of its searching: what went with states that it no longer has.
-  bool had_stretches = false;     // It may have gone on by levels since.
+  bool had_cells = false;         // It may have gone on by levels since.
   uint32_t too_few = 0;           // The most workers on which it has run out of room.
   uint32_t best_levels = 0;       // The most that it has ever closed.
   uint32_t best_traced = 0;
@@ -230,8 +231,8 @@ struct SearchEntry {
   uint64_t retried_room_bytes = 0;
   uint32_t retries = 0;          // On that room.
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
-  // They have in this try, while it went by stretches. So they may be why it went on by levels.
-  bool crowded_stretches = false;
+  // They have in this try, while it went by cells. So they may be why it went on by levels.
+  bool crowded_cells = false;
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;
   std::vector<Neighbour> in_the_way;  // It ran out of room beside these, and has no group until they leave.
@@ -279,6 +280,7 @@ struct JobEntry : SearchEntry {
   std::optional<int64_t> time_up_ms;     // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   std::optional<int64_t> lacking_ms;  // Since when it has been admitted, and short of its need.
+  std::optional<int64_t> owed_ms;     // Since when it has been far below its share. See resizing.cc.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;
   int64_t assigned_ms = 0;
@@ -307,6 +309,7 @@ struct JobEntry : SearchEntry {
   uint32_t need() const;
   // The members that stay.
   uint32_t size() const;
+  bool goes_by_cells() const { return progress.by == SearchBy::kCells; }
   bool keeps_falling_back() const { return setbacks >= 3; }
   bool has_own_workers() const { return !std::ranges::all_of(members, &MemberEntry::guest); }
   // The same, and it is not giving them up.
@@ -399,7 +402,9 @@ struct State {
   // Whether not even its pulse is heard.
   bool silent(const WorkerEntry& worker) const;
   bool slow(const WorkerEntry& worker) const { return now_ms < worker.slow_until_ms; }
-  void mark_slow(WorkerEntry& worker);
+  // A new try gains a group one member's work, and may hold up all `held_up` again. So it comes that much
+  // later.
+  void mark_slow(WorkerEntry& worker, uint32_t held_up = 0);
   // Whether it can be given work now.
   bool ready(const WorkerEntry& worker) const;
   // Whether it lately came back with much less memory, because other programs held the rest.
@@ -423,7 +428,7 @@ struct State {
   bool has_heard_of(const JobEntry& job) const {
     return job.phase != Phase::kGathering || now_ms - started_ms >= kBeatMs;
   }
-  // How long the search would stop while its group changed to this size. One by stretches does not stop,
+  // How long the search would stop while its group changed to this size. One in no order does not stop,
   // and for it this is the least gap between small changes, since each goes to every member.
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
@@ -469,7 +474,7 @@ struct State {
 
   // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.
   void note_finding(JobEntry& job, const std::string& finding, Fit fit = {});
-  void note_walk(JobEntry& job, const std::vector<uint8_t>& walk);
+  void note_walk(JobEntry& job, const MemberStatus& status);
   void note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome);
 
   // Ends the search and queues the result to be saved. The logs stay until it is.

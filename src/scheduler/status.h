@@ -26,7 +26,7 @@ struct JobStatus {
   std::vector<std::string> news;  // What its smaller sizes have shown, as paragraphs.
   uint64_t states = 0;
   std::optional<StateRange> expected_states;
-  std::optional<uint32_t> depth;  // A search by stretches has none.
+  std::optional<uint32_t> depth;  // A search in no order has none.
   uint64_t states_per_s = 0;
   double seconds = 0;  // Spent running.
   uint32_t workers = 0;

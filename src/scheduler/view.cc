@@ -34,9 +34,11 @@ std::string delay_of(const State& state, const JobEntry& job) {
                        job.members.empty() ? "; that waits for " + job.waiting : "");
   }
   const bool has_logs = !job.holders.empty() && job.note.best_levels > 0 && !job.found;
-  if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs))
+  if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs)) {
+    if (progress.by == SearchBy::kRuns) return job.waiting + "; its random runs are set aside";
     return fmt::format("{}; it is set aside at {} {}", job.waiting,
                        progress.is_unordered() ? "message" : "depth", levels - 1);
+  }
   if (job.members.empty()) return job.waiting;
   if (job.unsent != nullptr && state.now_ms - job.assigned_ms > kBeatMs)
     return "the store to save its workers' names";
@@ -48,8 +50,8 @@ std::string delay_of(const State& state, const JobEntry& job) {
   if (progress.phase != MemberPhase::kSearching || progress.by == SearchBy::kCells ||
       progress.level + 2 >= levels)
     return "";
-  return fmt::format("{} {} to {} to be searched again", progress.is_unordered() ? "messages" : "levels",
-                     progress.level, levels - 1);
+  if (progress.by == SearchBy::kRuns) return "some random runs to be searched again";
+  return fmt::format("levels {} to {} to be searched again", progress.level, levels - 1);
 }
 
 std::string purpose_of(const JobEntry& job) {
@@ -62,7 +64,11 @@ std::string purpose_of(const JobEntry& job) {
 std::string outlook_of(const State& state, const JobEntry& job) {
   std::string text =
       job.note.finding.empty() ? "This search has no estimate yet" : "It is tracing a violation";
-  if (job.found) {
+  uint64_t cycle_states = 0;
+  for (const MemberEntry& member : job.members) cycle_states += member.report.cycle_states;
+  if (cycle_states > 0) {
+    text = fmt::format("It has searched {} for a fair cycle", counted(cycle_states, "state"));
+  } else if (job.found) {
     text = "It is making this search's result, which can take a search on the reference checker";
   } else if (job.progress.runs > 0) {
     text = fmt::format("It has made {}, and the rest would take its workers about {}",
@@ -88,6 +94,14 @@ std::string outlook_of(const State& state, const JobEntry& job) {
   const std::optional<int64_t> left_ms = job.spec->time.left_ms(counted_ms(job), state.unix_ms);
   if (!left_ms) return text + ", and the job has no limit on time.";
   return fmt::format("{}, and the job has {} left.", text, duration_text(in_seconds(*left_ms)));
+}
+
+std::string sources_of(const JobEntry& job) {
+  for (const MemberEntry& member : job.members) {
+    if (!member.report.sources.empty())
+      return fmt::format(" Its first states come most from {}.", member.report.sources);
+  }
+  return "";
 }
 
 // A job that has only had its trial counts as what that showed, so the sum rises as jobs get to run.
@@ -150,7 +164,7 @@ JobStatus view_job(const State& state, const JobEntry& job) {
                    .levels = job.levels};
   status.waiting = delay_of(state, job);
   if (!job.members.empty() || !job.note.purpose.empty()) status.purpose = purpose_of(job);
-  if (!job.members.empty()) status.outlook = outlook_of(state, job);
+  if (!job.members.empty()) status.outlook = outlook_of(state, job) + sources_of(job);
   for (const MemberEntry& member : job.members) {
     status.memory_bytes += member.report.status.memory_bytes;
     status.disk_bytes += member.report.status.disk_bytes;

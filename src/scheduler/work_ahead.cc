@@ -7,11 +7,12 @@ namespace {
 
 constexpr uint64_t kLeastTimedStates = 1000;
 // Cells forecast as if each message had as many states, but a ring's first lap has far fewer. So a search
-// grows by a power of what they say. Smaller sizes, which can be 60 times off, only choose within these
-// powers, unless it has hardly begun. See journal/sharing-a-night-of-wide-jobs.md.
-constexpr double kLeastExponent = 1.5;
-constexpr double kMostExponent = 2;
-constexpr double kYoungGrowth = 8;
+// grows by a power of what they say. Smaller sizes, which can be 180 times off, only choose within these
+// powers. See journal/size-estimate.md.
+constexpr double kLeastExponent = 1.75;
+constexpr double kMostExponent = 2.5;
+constexpr double kMostEvenGrowth = 8;
+constexpr double kMostGrowth = 100;
 
 }  // namespace
 
@@ -33,10 +34,9 @@ double work_ahead_s(const JobEntry& job) {
   const double done_s = work_done_s(job);
   const double suggested =
       static_cast<double>(job.note.expected_states) / static_cast<double>(progress.states);
-  if (progress.by != SearchBy::kCells || done_s <= 0)
-    return std::max(progress.ahead_s, done_s * (suggested - 1));
-  const double even = std::min(1 + progress.ahead_s / done_s, kYoungGrowth);
-  const double most = even < kYoungGrowth ? std::pow(even, kMostExponent) : HUGE_VAL;
+  if (!job.goes_by_cells() || done_s <= 0) return std::max(progress.ahead_s, done_s * (suggested - 1));
+  const double even = std::min(1 + progress.ahead_s / done_s, kMostEvenGrowth);
+  const double most = std::min(std::pow(even, kMostExponent), kMostGrowth);
   const double growth = std::clamp(suggested, std::pow(even, kLeastExponent), most);
   return std::max(progress.ahead_s, done_s * (growth - 1));
 }

@@ -39,15 +39,11 @@ struct SearchTuning {
   // The most work that a loss may cost a long search. Any other ends within four times as long.
   uint64_t most_lost_us = 30'000'000;
 
-  uint64_t long_progress = 64;           // A proof goes by stretches if its progress can reach this.
-  uint64_t stretch_us = 1'000'000;       // About the work of a stretch, unless one value of progress is more.
-  uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
-
-  uint64_t most_cell_progress = 512;  // A longer proof is faster by stretches, and takes less memory.
-  uint64_t range_us = 700'000;        // About the work of a range of progress that one member is dealt.
-  uint32_t cell_states = 1 << 20;     // A cell that has more is split.
-  uint32_t survey_states = 80;        // That a survey takes of one band, for each member.
-  uint32_t message_us = 300;          // What a message costs its two ends. The times of cells are multiples.
+  uint64_t long_progress = 64;  // A proof is long if its progress can reach this: see cells/leader/ranges.h.
+  uint64_t range_us = 700'000;  // About the work of a range of progress that one member is dealt.
+  uint32_t cell_states = 1 << 20;  // A cell that has more is split.
+  uint32_t survey_states = 80;     // That a survey takes of one band, for each member.
+  uint32_t message_us = 300;       // What a message costs its two ends. The times of cells are multiples.
 };
 
 // Fixed for a member's life.
@@ -92,7 +88,7 @@ struct Assignment {
   bool last_try = false;  // If the group runs out of room, it will get no more members.
   // If not 0, the job has fitted before, and a search that starts afresh tries so many partitions first.
   uint32_t fitted_partitions = 0;
-  std::vector<uint8_t> walk;  // The longest MemberStatus::walk of this search, if any.
+  std::vector<uint8_t> walk;  // The furthest MemberStatus::walk of this search, if any.
 };
 
 enum class MemberPhase : uint8_t {
@@ -111,8 +107,8 @@ struct StateRange {
 
 enum class SearchBy : uint8_t {
   kLevels,
-  kStretches,  // Each member holds only the stretch that it has open.
-  kCells,      // The group holds all states, and a leaver's are searched again or handed over.
+  kRuns,   // Of a hunt, whose members hold nothing.
+  kCells,  // The group holds all states, and a leaver's are searched again or handed over.
 };
 
 // The leader's status speaks for the job. From the others, only `suspects`, `large` and their own use of
@@ -132,7 +128,8 @@ struct MemberStatus {
   std::string finding;
   Fit fit;  // Of the group that found it.
   // From the leader, unless it is too long: the ledger, and the trace as far as it has been walked. It grows
-  // with each hop. A group that has only this need search no further than the next waypoint.
+  // with each hop. A group that has only this need search no further than the next waypoint. In a hunt it has
+  // the closed seeds instead.
   std::vector<uint8_t> walk;
   uint32_t level = 0;                         // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;                        // In the closed levels.
@@ -142,6 +139,7 @@ struct MemberStatus {
   double states_per_second = 0;
   double level_work_s = 0;  // What a recent level would take one worker.
   double ahead_s = 0;       // A guess at what the rest of the search would; 0 for none.
+  double state_s = 0;       // By cells: what a state has lately cost; 0 until that is known.
   double redo_s = 0;  // How long it would take to search again what the loss of a member would cost now.
   // See SearchTuning::most_lost_us. Its group should have over kKeepers members, in two domains or more.
   bool is_long = false;

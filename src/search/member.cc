@@ -11,6 +11,7 @@
 #include "search/epoch/ledger_pieces.h"
 #include "search/plan/forecast.h"
 #include "search/plan/sizing.h"
+#include "search/trace/leap.h"
 
 namespace ringcheck {
 
@@ -34,17 +35,6 @@ search::MemberSetup make_setup(std::shared_ptr<const Model> model, MemberConfig 
 std::string finding_in(const search::Knowledge& knowledge) {
   const std::optional<search::Ending>& ending = knowledge.ending;
   return ending && ending->trail ? finding_text(ending->trail->kind, ending->levels - 1) : "";
-}
-
-// It is in each of the leader's reports, and in the job's note.
-std::vector<uint8_t> walk_in(const search::Knowledge& knowledge) {
-  constexpr uint32_t kMostLevels = 1024;
-  constexpr size_t kMostWords = 4096;
-  if (knowledge.ledger.size() > kMostLevels || knowledge.ending->trail->state.size() > kMostWords) return {};
-  search::News news = knowledge.news_from(0);
-  news.history = {};
-  const std::string bytes = search::encode(news);
-  return {bytes.begin(), bytes.end()};
 }
 
 }  // namespace
@@ -99,6 +89,7 @@ class Member::Parts {
     double widening = 1;
   };
   mutable Forecast forecast_;
+  mutable std::vector<uint8_t> walk_;
 };
 
 Member::Parts::Parts(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
@@ -260,6 +251,10 @@ MemberStatus Member::Parts::status() const {
                  search::states_ahead(knowledge.ledger, last),
                  search::widening_ahead(knowledge.ledger, last)};
   }
+  // A deep walk is noted once, while its trail is short.
+  const bool notes_walk = traces && setup.config.limits.traces && leads();
+  if (notes_walk && (walk_.empty() || levels <= search::NotedWalk::kMostLevels))
+    walk_ = search::note_of_walk(knowledge, setup.config.identity);
   MemberStatus status{
       .phase = phase(),
       .term = effective_term_,
@@ -267,7 +262,7 @@ MemberStatus Member::Parts::status() const {
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
       .finding = setup.config.limits.traces ? finding_in(knowledge) : "",
       .fit = knowledge.history.fit,
-      .walk = traces && setup.config.limits.traces && leads() ? walk_in(knowledge) : std::vector<uint8_t>(),
+      .walk = notes_walk ? walk_ : std::vector<uint8_t>(),
       .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
@@ -345,14 +340,6 @@ ActivityTimes Member::time_spent() const { return parts_->statistics.time.spent(
 const std::string& Member::failed_own_check() const { return parts_->follower.failed_own_check(); }
 
 MemberStatus Member::status() const { return parts_->status(); }
-
-std::vector<uint64_t> Member::level_widths_from(uint32_t level) const {
-  std::vector<uint64_t> widths;
-  for (const search::Ledger& ledger = parts_->knowledge.ledger; level < ledger.size(); ++level) {
-    widths.push_back(ledger[level].states.count);
-  }
-  return widths;
-}
 
 const std::optional<SearchOutcome>& Member::outcome() const { return parts_->outcome; }
 

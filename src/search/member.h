@@ -30,7 +30,6 @@ class Member final : public SearchMember {
   ActivityTimes time_spent() const override;
   const std::string& failed_own_check() const override;
   MemberStatus status() const override;
-  std::vector<uint64_t> level_widths_from(uint32_t level) const override;
   const std::optional<SearchOutcome>& outcome() const override;
 
  private:

@@ -23,7 +23,7 @@ struct SearchLimits {
   // Coverage points. The search ends, incomplete, after the first level whose expansion reaches one of them.
   std::vector<uint32_t> stop_points;
   bool stops_at_doubt = false;  // Likewise after one with a state that may or may not be stuck.
-  // It is a proof, of which only `safe` is read. A long one then goes by stretches, and ignores `max_depth`.
+  // It is a proof, of which only `safe` is read. A long one then ignores `max_depth`.
   bool any_order = false;
   // Once random runs beside it have a violation, whoever hosts both ends the search past this many states.
   uint64_t states_to_shorten = UINT64_MAX;
@@ -31,7 +31,12 @@ struct SearchLimits {
   // If it is not 0, this is a hunt: random runs of so much work, each up to the limit of depth, and no
   // search.
   uint64_t work_of_runs = 0;
+  // It also ends as at `max_states` after a level that is wider than this, once it has five times as many.
+  uint64_t max_width = UINT64_MAX;
 
+  bool is_too_wide(uint64_t states, uint64_t width) const {
+    return width > max_width && states / 5 > max_width;
+  }
   uint32_t depth_limit() const { return max_depth.value_or(usual_depth); }
 };
 

@@ -51,8 +51,6 @@ class SearchMember {
   virtual const std::string& failed_own_check() const = 0;
 
   virtual MemberStatus status() const = 0;
-  virtual std::vector<uint64_t> level_widths_from(
-      uint32_t level) const = 0;  // Of those that were ever closed.
 
   // Set on the leader once the search has ended and passed its audit, and unchanged from then on.
   virtual const std::optional<SearchOutcome>& outcome() const = 0;

@@ -23,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kOpenFiles = 64;
+constexpr std::string_view kLabelPrefix = "label-";
 constexpr const char* kTestFile = "ringcheck-disk-test";
 constexpr const char* kLimitFile = "ringcheck-disk-limit";
 
@@ -45,11 +46,19 @@ uint64_t size_of(const fs::path& file) {
 // The folder that a worker is given may be somebody's, so it knows its own files by their names. A search's
 // log numbers them at random, with 64 bits, and a proof pads its numbers.
 std::vector<fs::path> own_files(const fs::path& folder) {
-  static const std::regex kOwn("(run|catalog|exits|image|piles)-[0-9]{12,20}");
+  static const std::regex kOwn("(run|catalog|exits|image|label|piles)-[0-9]{12,20}");
   std::vector<fs::path> files = entries_of(folder);
   std::erase_if(files,
                 [](const fs::path& file) { return !std::regex_match(file.filename().string(), kOwn); });
   return files;
+}
+
+std::string label_file(uint64_t label) { return fmt::format("{}{:020}", kLabelPrefix, label); }
+
+// 0 for another file.
+uint64_t label_of(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.starts_with(kLabelPrefix) ? std::strtoull(name.c_str() + kLabelPrefix.size(), nullptr, 10) : 0;
 }
 
 // The folders in `dir` that have a number for a name, and hold some of a worker's files or nothing at all.
@@ -137,7 +146,9 @@ class FolderDisk final : public MemberDisk {
 
   std::vector<std::string> list() override {
     std::vector<std::string> names;
-    for (const fs::path& path : own_files(dir_)) names.push_back(path.filename());
+    for (const fs::path& path : own_files(dir_)) {
+      if (label_of(path) == 0) names.push_back(path.filename());
+    }
     return names;
   }
 
@@ -247,8 +258,12 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes)
   }
   for (const auto& [number, folder] : own_folders(trash_)) delete_own_files(folder);
   uint64_t used_bytes = 0;
-  for (const auto& [job, folder] : own_folders(logs_))
+  for (const auto& [job, folder] : own_folders(logs_)) {
     used_bytes += *(charged_bytes_[job] = std::make_shared<uint64_t>(size_of_files(folder)));
+    for (const fs::path& file : own_files(folder)) {
+      if (const uint64_t label = label_of(file); label != 0) labels_[job] = label;
+    }
+  }
   quota_.emplace(limit_bytes > 0 ? limit_bytes : default_limit_bytes(dir, used_bytes));
   quota_->count(used_bytes);
   scratch_ = scratch_in(dir, *quota_);
@@ -257,6 +272,13 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes)
 LogFolder::~LogFolder() { ::close(lock_); }
 
 // Its own files are not added, since those that are being deleted would count twice.
+std::shared_ptr<const uint64_t> LogFolder::lend() {
+  const uint64_t half = (quota_->limit_bytes() - std::min(quota_->limit_bytes(), quota_->used_bytes())) / 2;
+  return {new uint64_t(quota_->take(half) ? half : 0), [&quota = *quota_](const uint64_t* bytes) {
+            quota.give_back(*std::unique_ptr<const uint64_t>(bytes));
+          }};
+}
+
 bool LogFolder::raise_default_limit() {
   if (!has_default_limit_) return false;
   std::error_code error;
@@ -284,6 +306,16 @@ std::unique_ptr<MemberDisk> LogFolder::open(JobId job) {
   return std::make_unique<FolderDisk>(folder, *quota_, charged, helper_, fault_);
 }
 
+// A folder that takes no new name takes no checkpoint either.
+void LogFolder::label(JobId job, uint64_t label) {
+  uint64_t& present = labels_[job];
+  if (present == label) return;
+  const fs::path folder = logs_ / std::to_string(job);
+  std::error_code missing;
+  fs::rename(folder / label_file(present), folder / label_file(label), missing);
+  if (!missing || std::ofstream(folder / label_file(label))) present = label;
+}
+
 std::string LogFolder::test_disk() const {
   try {
     fs::create_directories(logs_);
@@ -300,6 +332,7 @@ void LogFolder::remove(JobId job) {
   const fs::path folder = logs_ / std::to_string(job);
   const fs::path doomed = trash_ / std::to_string(net::random_id());
   const auto charged = charged_bytes_.extract(job);
+  labels_.erase(job);
   const uint64_t bytes = charged ? std::exchange(*charged.mapped(), 0) : 0;
   std::error_code error;
   const bool all_own = own_files(folder).size() == entries_of(folder).size() &&

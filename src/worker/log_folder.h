@@ -60,6 +60,11 @@ class LogFolder {
   std::unique_ptr<MemberDisk> open(JobId job);
   void remove(JobId job);
 
+  // A label is the name of an empty file in the job's folder, which each sync of a log makes durable. Call it
+  // after open().
+  void label(JobId job, uint64_t label);
+  const std::map<JobId, uint64_t>& labels() const { return labels_; }
+
   // Why a sync has failed since the last call, if one has.
   std::string take_fault() { return fault_.take(); }
   // Writes and syncs a small file, and says what went wrong, if anything. Any thread may call it.
@@ -70,6 +75,10 @@ class LogFolder {
 
   // Raises a default limit if much more is free by now, and says whether it did.
   bool raise_default_limit();
+
+  // Sets half of the free room aside for a child's own files, until the result is dropped. Any thread may
+  // call it.
+  std::shared_ptr<const uint64_t> lend();
 
   Scratch& scratch() { return *scratch_; }
   const DiskQuota& quota() const { return *quota_; }
@@ -82,6 +91,7 @@ class LogFolder {
   std::optional<DiskQuota> quota_;
   // What the quota counts for each job. Its files may be gone or cut short since.
   std::map<JobId, std::shared_ptr<uint64_t>> charged_bytes_;
+  std::map<JobId, uint64_t> labels_;
   std::unique_ptr<Scratch> scratch_;
   DiskFault fault_;
   Helper helper_;

@@ -93,11 +93,13 @@ Kinship kinship(const Home& last, const Home& now) {
   };
   if (inode_of(last.path) != now.inode && secret_at(last) == secret_at(now))
     return last.origin == now.origin ? Kinship::kPerhapsSame : Kinship::kOther;
+  // A machine with other cards under the same name was repaired, or is a clone that has yet to be named.
+  if (!last.machine.marks.empty() && !now.machine.marks.empty() && last.machine.marks != now.machine.marks)
+    return is_same_machine || last.origin == now.origin ? Kinship::kPerhapsSame : Kinship::kOther;
   if (is_same_machine && (last.path == now.path || is_same_folder)) return Kinship::kSame;
   if (last.origin == now.origin) return Kinship::kSame;
-  const bool may_be_renamed =
-      last.machine.marks.empty() && now.machine.marks.empty() && last.inode.birthmark == now.inode.birthmark;
-  return is_same_machine || may_be_renamed ? Kinship::kPerhapsSame : Kinship::kOther;
+  // Without marks, nothing shows that this is another machine.
+  return is_same_machine || now.machine.marks.empty() ? Kinship::kPerhapsSame : Kinship::kOther;
 }
 
 Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
@@ -110,7 +112,7 @@ Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
   if (kin != Kinship::kOther) now.former = last->former;
   if (kin == Kinship::kSame) now.origin = last->origin;
   if (kin == Kinship::kPerhapsSame) {
-    if (now.origin == last->origin) now.origin.path += now.inode.birthmark;
+    now.origin.path += now.inode.birthmark + machine.marks;
     if (std::ranges::count(now.former, last->origin) == 0) now.former.push_back(last->origin);
   }
   if (const std::string note = wire::encode(now); note != noted) keep_for_id(dir / kHomeFile, note);

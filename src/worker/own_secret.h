@@ -20,8 +20,8 @@ struct OwnSecret {
   std::vector<std::string> former;  // Of each worker that this one may be. It stays out if one is revoked.
 };
 
-// The secret stays while the folder keeps its path or its inode, and the machine its name or its marks. A
-// machine that has no marks is known by its name, or within one boot by the folder itself.
+// The secret stays while the folder keeps its path or its inode, and the machine its marks. A machine that
+// has no marks is known by its name, or within one boot by the folder itself.
 //
 // Any other folder gets another, unless it has taken the first path of one that is gone. Where a move looks
 // just like a copy or a clone, the last secret becomes a former one. If the disk refuses the secret, it lasts

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <map>
+#include <mutex>
 
 #include "base/build_id.h"
 #include "base/error.h"
@@ -15,6 +17,7 @@
 #include "base/memory_limit.h"
 #include "base/printable.h"
 #include "base/work_time.h"
+#include "job/fair_cycles.h"
 #include "job/final_progress.h"
 #include "job/plan.h"
 #include "language/frontend.h"
@@ -40,7 +43,8 @@ JobPlan plan_of(const JobSpec& job) {
   return {program,
           {.limits = limits_of(job.max_states, job.max_depth),
            .exhaustive = job.exhaustive,
-           .shortest_trace = job.time.shortest_trace},
+           .shortest_trace = job.time.shortest_trace,
+           .induces = !job.no_induction},
           job.stage};
 }
 
@@ -68,6 +72,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
     result.next_purpose = then.purpose();
     result.news = then.news();
     result.next_name = then.name();
+    result.next_in_any_order = !then.is_alone() && !then.is_hunt() && then.due().limits.any_order;
     result.expected_states = then.expected_states();
     result.next_stage = std::move(next->note);
     result.of_part = then.due().part != kNone;
@@ -77,6 +82,8 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   JobVerdict& verdict = std::get<JobVerdict>(step);
   verdict.outcome.recoveries = std::max(verdict.outcome.recoveries, outcome.recoveries);
   const Cause cause = verdict.outcome.cause;
+  if (verdict.awaits_cycles && cause == Cause::kNoRoom && was_empty)
+    throw ChildTooLarge(verdict.outcome.reason);
   seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   explain_cost(verdict, errands);
   const Interruptible caveats(control.stop);
@@ -86,6 +93,13 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   if (cause == Cause::kMissed)
     spdlog::error("the second search found a violation that the first missed, which is a bug in ringcheck");
   return result;
+}
+
+// Once the searches here have made room for it.
+uint64_t most_memory_of_child() {
+  constexpr uint64_t kBytesOfIdleWorker = 64 << 20;
+  return memory_limit_bytes() -
+         std::min(memory_limit_bytes(), kBytesOfIdleWorker + 2 * memory_margin_bytes());
 }
 
 uint64_t most_memory_bytes() { return machine_memory().total_bytes / 20 * 17; }
@@ -194,6 +208,8 @@ class Process final : public WorkerHost {
   }
   Scratch* scratch() override { return &logs_.scratch(); }
   void delete_logs(JobId job) override { logs_.remove(job); }
+  void label_logs(JobId job, uint64_t label) override { logs_.label(job, label); }
+  std::map<JobId, uint64_t> labels_of_logs() override { return logs_.labels(); }
 
   // A thread each, so that no job's compile or replay waits for another's. The process outlasts them all.
   void offload(JobId job, std::function<void()> work, std::function<void()> then) override {
@@ -212,20 +228,44 @@ class Process final : public WorkerHost {
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },
-            [plan, stop, time = job.time](const SearchOutcome& outcome, double seconds) {
-              return sound_result(*plan, outcome, seconds, time, {stop});
+            [this, plan, stop, id = job.id, time = job.time](const SearchOutcome& outcome, double seconds) {
+              return sound_result(*plan, outcome, seconds, time, watched(id, {stop}));
             },
             plan->has_random_runs(),
             final_progress(*search.program),
             search.limits,
             [plan, stop](const FoundViolation& found) {
               return job_result(plan->early(found, Errands(ChildControl{stop})), 0);
+            },
+            [plan, stop] {
+              const auto profile = Errands(ChildControl{stop}).profile(plan->due().program->variant);
+              return profile ? largest_sources(*profile) : "";
             }};
   }
 
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                    std::stop_token stop) override {
-    return sound_result(plan_of(job), found, seconds, job.time, patient(stop));
+    const JobPlan plan = plan_of(job);
+    ChildControl control = patient(stop);
+    const std::shared_ptr<const uint64_t> disk_bytes = plan.name() == kCyclesName ? logs_.lend() : nullptr;
+    if (disk_bytes != nullptr) control.room = {most_memory_of_child(), dir_, *disk_bytes};
+    return sound_result(plan, found, seconds, job.time, watched(job.id, control));
+  }
+
+  // The count lasts as long as the control.
+  ChildControl watched(JobId job, ChildControl control) {
+    const auto count = std::make_shared<std::atomic<uint64_t>>(0);
+    control.progress = [count](uint64_t states) { *count = states; };
+    const std::scoped_lock lock(counts_mutex_);
+    std::erase_if(counts_, [](const auto& entry) { return entry.second.expired(); });
+    counts_[job] = count;
+    return control;
+  }
+
+  uint64_t cycle_states(JobId job) override {
+    const std::scoped_lock lock(counts_mutex_);
+    const auto count = counts_.contains(job) ? counts_.at(job).lock() : nullptr;
+    return count == nullptr ? 0 : count->load();
   }
 
   ChildControl patient(const std::stop_token& stop) {
@@ -257,6 +297,8 @@ class Process final : public WorkerHost {
   PeerLinks peers_;
   HangWatch hang_watch_;
   std::atomic<bool> searching_ = false;
+  std::mutex counts_mutex_;
+  std::map<JobId, std::weak_ptr<const std::atomic<uint64_t>>> counts_;
   net::Ticker tidier_{loop_.io(), kTidyMs, [this] {
                         if (worker_->idle()) release_spare_memory();
                       }};

@@ -20,6 +20,11 @@ constexpr uint64_t kLeastTrialBytes = uint64_t{64} << 20;
 // A trial gets this many times as much of the core as another guest, and as the resident.
 constexpr uint64_t kGuestStride = 4;
 constexpr uint64_t kResidentStride = 16;
+// Optimised code costs each member about a second, and saves a sixth. Most jobs end before that pays.
+constexpr int64_t kAgeForOptimisingMs = 6000;
+// A sample of where the states come from takes a child process some seconds.
+constexpr uint64_t kAgeForSamplingUs = 20'000'000;
+constexpr uint64_t kSpareBytesForSampling = uint64_t{1} << 30;
 
 }  // namespace
 
@@ -81,7 +86,7 @@ void Task::attempt(std::function<Product()> work) {
         if (auto* compiled = std::get_if<Compiled>(product.get())) return begin(std::move(*compiled));
         if (auto* result = std::get_if<JobResult>(product.get()))
           return finish_(
-              {job_->id, identity_, std::move(*result), group_ == nullptr ? 0 : group_->saved_names});
+              {job_->id, identity_, std::move(*result), group_ == nullptr ? 0 : group_->names_digest});
         fail(std::get<Failed>(std::move(*product)));
       });
 }
@@ -122,15 +127,17 @@ void Task::begin(Compiled compiled) {
 void Task::assign(const Assign& assign) {
   if (group_ != nullptr && assign.group->assignment.term <= group_->assignment.term) return;
   group_ = assign.group;
+  if (group_->names_digest != 0) host_.label_logs(job_->id, group_->names_digest);
   guest_ = assign.guest;
   assigned_us_ = host_.now_us();
   idle_us_ = 0;
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
   if (found_.has_value() && !std::exchange(describing_, true)) {
-    attempt([&host = host_, job = job_, found = found_, walk = walk_, seconds = elapsed_s(),
-             stop = stop_.get_token()] {
-      SearchOutcome outcome = (walk.empty() ? std::nullopt : host.leap(*job, walk, stop)).value_or(*found);
+    attempt([&host = host_, job = job_, found = found_, walk = walk_, table_bytes = config_.memory_bytes / 4,
+             seconds = elapsed_s(), stop = stop_.get_token()] {
+      SearchOutcome outcome =
+          (walk.empty() ? std::nullopt : host.leap(*job, walk, table_bytes, stop)).value_or(*found);
       outcome.recoveries = found->recoveries;
       outcome.workers = found->workers;
       return host.replay(*job, outcome, seconds, stop);
@@ -290,9 +297,33 @@ void Task::review() {
   // Faster code is of no use to a member that only saves or hands over its states.
   const bool searches = group_ == nullptr ? recruit_
                                           : !group_->trial && !group_->assignment.suspend &&
+                                                elapsed_ms() >= kAgeForOptimisingMs &&
                                                 std::ranges::count(group_->assignment.members, self_) > 0;
   if (searches && !std::exchange(optimising_, true))
     offload(compiled_.optimise, [this] { optimised_ = true; });
+  if (searches && optimised_) sample_sources();
+}
+
+// The first follower does that, since all members would wait for the leader.
+void Task::sample_sources() {
+  if (sampling_ || describing_ || guest_ || !compiled_.sample_sources ||
+      host_.now_us() - started_us_ < kAgeForSamplingUs ||
+      status_.memory_bytes + kSpareBytesForSampling > config_.memory_bytes)
+    return;
+  const Assignment& group = group_->assignment;
+  const auto follower = std::ranges::find_if(group.members, [&](MemberId id) { return id != group.leader; });
+  if (follower != group.members.end() && *follower != self_) return;
+  sampling_ = true;
+  auto sources = std::make_shared<std::string>();
+  offload(
+      [sources, sample = compiled_.sample_sources] {
+        try {
+          *sources = sample();
+        } catch (const std::exception&) {
+          sources->clear();  // Nothing rests on it.
+        }
+      },
+      [this, sources] { sources_ = *sources; });
 }
 
 bool Task::outgrown() const {
@@ -320,12 +351,14 @@ TaskReport Task::report() const {
   report.group_size = group_->peers.size();
   report.leader = group_->assignment.leader == self_;
   report.recoveries = group_->recoveries;
-  report.saved_names = group_->saved_names;
+  report.names_digest = group_->names_digest;
   report.elapsed_ms = elapsed_ms();
   report.idle_ms = static_cast<int64_t>(idle_us_ / 1000);
   report.spent_ms = spent_->ms();
   report.activities = time_spent();
   report.status = status_;
+  report.cycle_states = host_.cycle_states(job_->id);
+  report.sources = sources_.value_or("");
   report.outgrown = outgrown();
   return report;
 }

@@ -37,7 +37,9 @@ class Task final : public MemberNetwork {
   void review();
   TaskReport report() const;
   // Whether a child process is compiling or replaying for it.
-  bool has_child() const { return member_ == nullptr || optimising_ != optimised_ || describing_; }
+  bool has_child() const {
+    return member_ == nullptr || optimising_ != optimised_ || describing_ || (sampling_ && !sources_);
+  }
   const std::optional<Searched>& searched() const { return searched_; }
   bool is_unsound() const { return failure_ && failure_->cause == Failed::kUnsound; }
   const std::optional<Sighted>& sighted() const { return sighted_; }
@@ -82,6 +84,7 @@ class Task final : public MemberNetwork {
     return compiled_.limits.value_or(limits_of(job_->max_states, job_->max_depth));
   }
   void describe(SearchOutcome outcome);
+  void sample_sources();
   ActivityTimes time_spent() const { return ActivityTimes(member_time_) += own_time_.spent(); }
   int64_t elapsed_ms() const;
   double elapsed_s() const { return static_cast<double>(elapsed_ms()) / 1000; }
@@ -128,6 +131,8 @@ class Task final : public MemberNetwork {
   bool optimising_ = false;
   bool optimised_ = false;
   bool describing_ = false;
+  bool sampling_ = false;
+  std::optional<std::string> sources_;
   bool broken_ = false;  // The model threw, so the member is fit only to be destroyed.
 };
 

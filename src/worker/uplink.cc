@@ -85,7 +85,9 @@ void Uplink::tick() {
       if (!coordinator.complaint.empty() && !relisting_ && now_ms - listed_ms_ >= kListGapMs) relist();
       coordinator.link = endpoint_.dial(coordinator.address);
       coordinator.heard_ms = now_ms;
-      for (const std::string& text : {name_, bookmark_ + '\n'})
+      // A coordinator of another build reads no more than these two frames.
+      const bool list_fits = bookmark_.size() + bar_list_.size() < kFragmentBytes;
+      for (const std::string& text : {name_, bookmark_ + '\n' + (list_fits ? bar_list_ : "")})
         endpoint_.send(coordinator.link, net::Bytes(text.begin(), text.end()));
     }
   }

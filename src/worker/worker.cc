@@ -42,11 +42,11 @@ bool is_news(const TaskReport& now, const TaskReport& before) {
 }  // namespace
 
 std::optional<SearchOutcome> WorkerHost::leap(const JobSpec& job, std::span<const uint8_t> walk,
-                                              const std::stop_token& stop) {
+                                              uint64_t table_bytes, const std::stop_token& stop) {
   try {
     const Compiled compiled = compile(job, stop);
     const Refusable refusable;
-    return search::leap(*compiled.model, identity_of(job), walk, stop);
+    return search::leap(*compiled.model, identity_of(job), walk, table_bytes, stop);
   } catch (const ChildTooLarge&) {
     return std::nullopt;
   } catch (const std::bad_alloc&) {
@@ -85,10 +85,11 @@ void Worker::hear(LinkId link, const Beat& beat) {
   orders_seen_ = 0;
   reported_ = report();
   reported_us_ = host_.now_us();
-  host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
-                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                          config_.most_memory_bytes, config_.secret, config_.domain, config_.key,
-                          config_.is_spot, config_.was_revoked, config_.former_secrets});
+  host_.send(link_,
+             Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
+                   std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
+                   config_.most_memory_bytes, config_.secret, config_.domain, config_.key, config_.is_spot,
+                   config_.was_revoked, config_.former_secrets, host_.labels_of_logs()});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());

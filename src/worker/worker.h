@@ -41,6 +41,7 @@ struct Compiled {
   std::optional<SearchLimits> limits;  // Of this search, if they are not the job's.
   // For a violation that those runs meet while the search goes on. It has no trace unless that stands.
   std::function<JobResult(const FoundViolation& found)> describe_early;
+  std::function<std::string()> sample_sources;  // As largest_sources(). It takes some seconds.
 };
 
 // What Compiled::describe throws if the search failed its own checks, or its trace does not replay.
@@ -66,6 +67,9 @@ class WorkerHost : public MemberClock {
   virtual std::vector<JobId> list_logs() = 0;
   virtual std::unique_ptr<MemberDisk> open_logs(JobId job) = 0;
   virtual void delete_logs(JobId job) = 0;
+  // Keeps Group::names_digest with a job's logs, as safely as what is written to them afterwards.
+  virtual void label_logs(JobId, uint64_t) {}
+  virtual std::map<JobId, uint64_t> labels_of_logs() { return {}; }
   virtual uint64_t used_disk_bytes() { return 0; }
   // Whether a search that went on for long would be refused memory.
   virtual bool memory_is_short() { return false; }
@@ -78,7 +82,7 @@ class WorkerHost : public MemberClock {
   virtual uint64_t work_us() { return thread_us().value_or(0); }
   // As search::leap(), on any thread. Nothing if it lacks the memory.
   virtual std::optional<SearchOutcome> leap(const JobSpec& job, std::span<const uint8_t> walk,
-                                            const std::stop_token& stop);
+                                            uint64_t table_bytes, const std::stop_token& stop);
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 
@@ -92,6 +96,8 @@ class WorkerHost : public MemberClock {
                            std::stop_token stop) {
     return compile(job, std::move(stop)).describe(found, seconds);
   }
+  // How far the job's search for fair cycles has got, if one of those two is making it.
+  virtual uint64_t cycle_states(JobId /*job*/) { return 0; }
   // Called from offloaded work. Tries what every job needs, and says what is wrong, if anything.
   virtual std::string test_machine() { return ""; }
   // What the disk has lost or damaged since the last call, if anything.

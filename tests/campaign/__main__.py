@@ -23,8 +23,12 @@ from .variants import CALM, find_answers, variants_to_answer
 BREACHES_SHOWN = 10
 
 
+def answers_to(variants, options):
+    return find_answers(variants, options.answers, options.threads, options.checks_at_once)
+
+
 def answers(options):
-    found = find_answers(variants_to_answer(options), options.answers, options.threads)
+    found = answers_to((CALM, *variants_to_answer(options)), options)
     for variant, answer in found.items():
         depth = answer["depth"] or "none"
         print(f"{answer['states']:>16,} states  depth {depth:<5} {answer['verdict']:<11}{variant}")
@@ -44,7 +48,7 @@ def load(options):
 def check(options):
     evidence = Evidence(read_history(*options.histories))
     variants = sorted({variant for _, variant in evidence.searched()})
-    found = breaches(evidence, find_answers(variants, options.answers, options.threads))
+    found = breaches(evidence, answers_to(variants, options))
     print(*summary(evidence), sep="\n")
     for name, sentences in found.items():
         print(f"BROKEN {name}: {len(sentences)}" if sentences else f"held   {name}")
@@ -78,7 +82,7 @@ def run(options):
     options.answers = options.answers or folder / "answers.json"
     options.histories = [folder / "history.jsonl"]
     variants = variants_to_answer(options) + ((CALM,) if options.calm_s else ())
-    moments = Moments(find_answers(variants, options.answers, options.threads))
+    moments = Moments(answers_to(variants, options))
     if options.clusters > 1:
         return run_side_by_side(options, folder)
     history = History(options.histories[0])
@@ -129,8 +133,10 @@ def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
     parser.add_argument("--large-users", type=int, default=2, help="each has one large job at a time")
     parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
-    parser.add_argument("--long-users", type=int, default=1, help="each has one proof by stretches at a time")
+    parser.add_argument("--long-users", type=int, default=1, help="each has one long proof at a time")
     parser.add_argument("--cell-users", type=int, default=1, help="each has one short, wide proof at a time")
+    parser.add_argument("--induced-users", type=int, default=1, help="their proofs are by induction")
+    parser.add_argument("--hunt-users", type=int, default=1, help="their bugs are found by random runs")
     parser.add_argument("--hand-over-users", type=int, default=1, help="their proofs go on by levels")
     parser.add_argument("--ladder-users", type=int, default=1, help="each has one ladder at a time")
     parser.add_argument("--walk-users", type=int, default=1, help="their traces take long to walk back")
@@ -141,6 +147,7 @@ def add_answers(parser, required=False):
     parser.add_argument("--answers", required=required, metavar="FILE",
                         help="keeps the right answers; `ringcheck check` finds those that it lacks")
     parser.add_argument("--threads", type=int, help="for `ringcheck check`")
+    parser.add_argument("--checks-at-once", type=int, default=1, help="so many of those run side by side")
 
 
 def add_load(parser):

@@ -8,10 +8,11 @@ import re
 
 from .faults import KINDS
 from .fleet_changes import CHANGE_KINDS, RACK_KINDS
-from .proof_faults import CELL_KINDS, PROOF_KINDS, WALK_KINDS
+from .proof_faults import CELL_KINDS, METHOD_KINDS, PROOF_KINDS, WALK_KINDS
 from .store_faults import STORE_KINDS
 
-ALL_KINDS = KINDS + STORE_KINDS + PROOF_KINDS + WALK_KINDS + CHANGE_KINDS + RACK_KINDS + CELL_KINDS
+ALL_KINDS = (KINDS + STORE_KINDS + PROOF_KINDS + WALK_KINDS + CHANGE_KINDS + RACK_KINDS + CELL_KINDS
+             + METHOD_KINDS)
 LAST_EDITION = max(kind.edition for kind in ALL_KINDS)
 
 

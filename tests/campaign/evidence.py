@@ -5,11 +5,13 @@ overlap prove nothing about each other.
 """
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .variants import ENDLESS
 
 OPEN_S = 10  # How long a stretch may stay open. It is planned to be a second's work.
+LOADING_S = 20  # How long a group may take to find its checkpoint.
+NAMING_S = 3  # By then a job says so, if it waits for the store to save a member's name.
 
 
 class Evidence:
@@ -133,8 +135,14 @@ class Evidence:
         """Whether the last of a proof's counts, each with its time, is a fall.
 
         A new dealer counts open stretches only as it hears of them, so its count is held to an older one.
+        A new leader has no count until it has heard of a checkpoint. That is no fall if the next that it
+        takes up comes soon, and has every state that was ever shown.
         """
         *earlier, (time, states) = counts
+        at, saved = min(((record["at"], record["states"]) for record in self.records["take_up"]
+                         if record["job"] == job_id and record["at"] >= time), default=(math.inf, 0))
+        if at < time + LOADING_S and all(saved >= count for _, count in earlier):
+            return False
         changes = [record["at"] - OPEN_S for record in self.records["assignment"]
                    if record["job"] == job_id and time - OPEN_S < record["at"] < time]
         return any(count > states for then, count in earlier if then < min(changes, default=time))
@@ -165,6 +173,23 @@ class Evidence:
                 if job["recoveries"] > last.get(job_id, {}).get("recoveries", 0):
                     found.add(job_id)
         return sorted(found, key=int)
+
+    def shared_work(self):
+        """Each job and worker whose group was seen to get on after NAMING_S, and when that worker joined.
+
+        A lone worker's name need not be saved, since a new scheduler that lacks it begins the job again.
+        """
+        joined, before = {}, {}
+        for view in self.records["view"]:
+            joined = {(job, name): joined.get((job, name), view["time"])
+                      for name, jobs in view["busy"].items() for job in jobs}
+            settled = [(*pair, since) for pair, since in joined.items() if view["sent"] > since + NAMING_S]
+            sizes = Counter(job for job, _, _ in settled)
+            for job, name, since in settled:
+                progress = view["progress"].get(job)
+                if sizes[job] > 1 and progress and not progress["waiting"] and job in before:
+                    yield from [(job, name, since)] * (progress["states"] > before[job]["states"])
+            before = view["progress"]
 
     def last_calls(self, index):
         """The calls that read everything back from one coordinator."""

@@ -5,11 +5,16 @@ finished. Only the last two mean that it has caught up. All are seen only after 
 times are upper bounds.
 """
 import bisect
+import itertools
 import math
 from collections import Counter, defaultdict
 
+from .moments import phases_of
+from .variants import OUTGROWING, WIDE
+
 TARGETS_S = {"crash": 5, "silence": 15}
 STALE_REPORTS_S = 0.5  # For this long after a loss, a report may still bring levels that closed before it.
+SIZES = {OUTGROWING: ", outgrowing", **dict.fromkeys(WIDE, ", wide")}
 CAUSES = {"its link closed": "crash", "it restarted": "crash", "it went silent": "silence",
           "it and other members could not reach each other": "silence"}
 
@@ -40,6 +45,24 @@ def rises(evidence, repeats):
     return times
 
 
+def seconds_in_line(views, job, since, until):
+    """For how much of that time the job waited for other jobs' workers."""
+    return sum(max(0, min(after["time"], until) - max(view["time"], since))
+               for view, after in itertools.pairwise(views) if job in view.get("in_line", ()))
+
+
+def struck_work(evidence):
+    """What each job that lost a member was at, as last seen before that."""
+    views = evidence.records["view"]
+    times = [view["time"] for view in views]
+    for loss in losses(views):
+        progress = views[max(0, bisect.bisect(times, loss["time"]) - 1)]["progress"].get(loss["job"])
+        if progress and (job := evidence.jobs.get(loss["job"])):
+            size = SIZES.get(evidence.variant(job), "")
+            search = "amid a proof" if progress["depth"] is None else "amid levels"
+            yield (*phases_of(progress), search + size)[0]
+
+
 def recovery_times(evidence, repeats=False):
     """Lists of seconds, by the kind of loss and by what they are measured from."""
     times, advanced, faults = defaultdict(list), rises(evidence, repeats), evidence.faults()
@@ -56,6 +79,11 @@ def recovery_times(evidence, repeats=False):
         if causes:
             cause = causes[-1]
             times[kind, "from the fault"].append(seen[place] - cause["time"])
+            in_line_s = seconds_in_line(evidence.records["view"], loss["job"], cause["time"], seen[place])
+            if in_line_s:
+                times[kind, "in line behind other jobs"].append(in_line_s)
+            times[kind, "from the fault, less the time in line"].append(
+                seen[place] - cause["time"] - in_line_s)
             others = [fault for fault, end in faults
                       if fault is not cause and fault["time"] < seen[place] and end > cause["time"] - 2]
             if not others and len(cause["nodes"]) == 1:
@@ -74,6 +102,7 @@ def summary(evidence):
     results, faults = evidence.results.values(), evidence.records["fault"]
     yield tally("Faults", (fault["kind"] for fault in faults))
     yield tally("Faults aimed at a moment", (fault["moment"] for fault in faults if fault.get("moment")))
+    yield tally("Members that jobs lost", struck_work(evidence))
     yield tally("Calls", (call["op"] for call in evidence.calls))
     yield tally("Submissions", (call["outcome"] for call in evidence.submits))
     yield tally("Results", ("cancel" if evidence.was_cancelled(job) else job["verdict"] for job in results))
@@ -86,7 +115,7 @@ def summary(evidence):
     late = sum(evidence.results.get(fault["job"], {}).get("finished_at", math.inf) < fault["time"]
                for fault in aimed)
     yield f"Faults at a last stretch: {len(aimed):,}, of which {late:,} came after the result was saved."
-    yield tally("Hand-overs from stretches", (record["why"] for record in evidence.records["hand_over"]))
+    yield tally("Hand-overs from cells", (record["why"] for record in evidence.records["hand_over"]))
     yield tally("Rungs of ladders", (job["cause"] or job["verdict"] for job in results if "rung" in job))
     yield tally("Ends at a limit on time", (job["cause"] for job in results if evidence.was_out_of_time(job)))
     yield f"Jobs whose `safe` a revocation voided: {len(evidence.last_voiders):,}."

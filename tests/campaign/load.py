@@ -13,11 +13,12 @@ from . import COORDINATORS
 from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
 from .roles import Hog, NightlyUsers, Operator, TokenHolder
-from .variants import (COMMENTED, ENDLESS, LADDERS, SMALL, WIDE, build_version, handed_over_variants,
-                       cell_variants, hurried_variants, large_variants, long_variants, walked_variants)
+from .variants import (COMMENTED, ENDLESS, HUNTED, INDUCED, LADDERS, SMALL, WIDE, build_version,
+                       cell_variants, handed_over_variants, hurried_variants, large_variants, long_variants,
+                       walked_variants)
 
 WATCH_PERIOD_S = 0.1
-WATCHED = ("states", "depth", "recoveries", "waiting", "search")
+WATCHED = ("states", "depth", "recoveries", "waiting", "search", "purpose")
 
 
 class User:
@@ -115,6 +116,13 @@ class Hurried(User):
         return {**entry, "reuse": False, "time": self.dice.choice(limits)}
 
 
+class Hunter(User):
+    """Asks only for a first trace, and such a result is never reused."""
+
+    def entry(self):
+        return {**super().entry(), "reuse": False}
+
+
 class Load:
     def __init__(self, cluster, history, options):
         self.cluster, self.history, self.options = cluster, history, options
@@ -142,6 +150,8 @@ class Load:
         walked, hurried = walked_variants(options.scale), hurried_variants(options.scale) + ENDLESS[:1]
         users += [User(self, f"walk-{n}", walked, True) for n in range(options.walk_users)]
         users += [Hurried(self, f"hurried-{n}", hurried, True) for n in range(options.hurried_users)]
+        users += [User(self, f"induced-{n}", INDUCED, True) for n in range(options.induced_users)]
+        users += [Hunter(self, f"hunt-{n}", HUNTED, True) for n in range(options.hunt_users)]
         users += [Hog(self, f"hog-{n}") for n in range(options.hogs)]
         users += [Operator(self, "operator"), TokenHolder(self, "tokens"), NightlyUsers(self, "nightly")]
         self.users = [self.spawn(user.run) for user in users]
@@ -192,6 +202,8 @@ class Load:
                 continue
             view = {"progress": {job["job"]: {key: job[key] for key in WATCHED}
                                  for job in listing["jobs"] if job["state"] == "running"},
+                    "in_line": [job["job"] for job in listing["jobs"]
+                                if ", behind " in (job["waiting"] or "")],
                     "busy": {worker["name"]: worker["jobs"] for worker in fleet["workers"] if worker["jobs"]}}
             if view != last:
                 losses = [loss for loss in fleet["recoveries"] if loss["age_s"] < 5]

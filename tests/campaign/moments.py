@@ -3,10 +3,13 @@ import collections
 import dataclasses
 import threading
 
+from .variants import OUTGROWING
+
 MOMENTS = ("acknowledgement", "violation reported", "early trace", "last levels", "before a violation",
            "trace walk", "recovery", "change of group", "overflow")
 LARGE_STATES = 1_200_000  # By now the scheduler has taken a job to be large.
 FORESIGHT_S = 0.7
+PHASES = {"amid a hunt": "with random runs", "amid an induction": "by induction"}  # By a search's purpose.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -15,6 +18,10 @@ class Aim:
     job: str | None = None
     coordinator: int | None = None  # The one that just answered.
     delay_s: float = 0  # Until the moment, if it is foreseen.
+
+
+def phases_of(progress):
+    return [phase for phase, words in PHASES.items() if words in (progress.get("purpose") or "")]
 
 
 class Moments:
@@ -91,8 +98,9 @@ class Moments:
         before, self.groups, self.progress = self.groups, dict(groups), view["progress"]
         yield from (Aim("recovery", loss["job"]) for loss in view["losses"] if loss["age_s"] < 0.3)
         for job, progress in view["progress"].items():
+            yield from (Aim(phase, job, delay_s=0.5) for phase in phases_of(progress) if job in groups)
             answer = self.answers.get(self.variants.get(job))
-            if not answer or job not in groups:
+            if not answer or not answer["states"] or job not in groups:  # Induction counts no states.
                 continue
             if groups[job] - before.get(job, groups[job]):
                 yield Aim("change of group", job)
@@ -101,9 +109,11 @@ class Moments:
             share = progress["states"] / answer["states"]
             if progress["depth"] is None and 0.3 < share < 0.7:
                 yield Aim("amid a proof", job)
+            if self.variants[job] == OUTGROWING and 0.2 < share < 0.9:
+                yield Aim("amid an outgrowing proof", job)
             if answer["verdict"] != "violation":
                 yield from [Aim("last levels", job)] if share > 0.9 else []
-            elif progress["depth"] is None:  # A proof by stretches, which will meet an alarm.
+            elif progress["depth"] is None:  # A proof by cells, which will meet an alarm.
                 yield Aim("before a violation", job)
             elif progress["depth"] >= answer["depth"]:
                 yield Aim("trace walk", job)

@@ -142,6 +142,18 @@ def revoked_workers_prove_nothing(evidence, answers):
                     yield f"{name} was given job {job_id} after its revocation"
 
 
+def results_name_their_workers(evidence, answers):
+    """Or a revocation would miss them. A job may begin again at one, or at a restore, and forget its past."""
+    beginnings = evidence.records["restore"] + evidence.records["revocation"]
+    for job_id, name, since in evidence.shared_work():
+        job = evidence.results.get(job_id, {})
+        if job.get("verdict") != "safe" or "searched_by" not in job:
+            continue
+        if not any(since < event["time"] + 1 and event["since"] < job["finished_at"] for event in beginnings):
+            if name not in {worker["name"] for worker in job["searched_by"]}:
+                yield f"the `safe` of job {job_id} does not name {name}, which had a part"
+
+
 def no_stale_answer(evidence, answers):
     known = sorted(map(int, evidence.known_at))
     for call in evidence.calls:
@@ -498,7 +510,8 @@ CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_en
           drains_last, limits_are_kept, nothing_is_left_behind, service_returns, other_builds_get_no_work,
           nodes_stay_sound, early_traces_are_never_lost, calm_costs_no_search, short_absences_cost_no_search,
           jobs_get_on_under_faults, ladders_are_climbed_in_order, only_revocations_void_results,
-          revoked_workers_prove_nothing, deadlines_are_kept, outgrowing_proofs_keep_their_work)
+          revoked_workers_prove_nothing, deadlines_are_kept, outgrowing_proofs_keep_their_work,
+          results_name_their_workers)
 
 
 def breaches(evidence, answers):

@@ -1,11 +1,13 @@
 """Faults as a search ends: in a proof's last stretch, when one report too few would give a false `safe`, and
 in the walk back from a violation, which must still get its trace. And faults in the middle of a proof by
-cells, while it recovers from another."""
+cells, while it recovers from another, and of a hunt, an induction or a proof that outgrows its workers."""
 import copy
 import functools
 import time
 
-from .faults import Kind, a_member, crash, pause, the_group, the_group_leader
+from . import damage
+from .faults import (Kind, a_member, crash, isolate, kill_children, pause, return_with, the_group,
+                     the_group_leader)
 from .testbed import kill
 
 HARMS = (("kill", crash), ("pause", pause))
@@ -27,7 +29,7 @@ def in_recovery(first, choose, harm, strike):
     strike.moments.wait_for("recovery", 5)
     time.sleep(strike.dice.uniform(0, 0.5))
     second = copy.copy(strike)
-    second.begin = lambda: None
+    second.begin = lambda **_: None
     second.nodes = [node for node in choose(strike) if node in strike.nodes]
     harm(second)
 
@@ -53,4 +55,26 @@ CELL_KINDS = [
         ("a loss", a_member, HARMS[1], "a member", a_member),
         ("a power cut", the_group, HARMS[0], "a member", a_member),
         ("a power cut", the_group, HARMS[0], "the group", the_group))
+]
+
+KILL, PAUSE = HARMS
+CUT_OFF, WIPE = ("cut off", isolate), ("wipe", functools.partial(return_with, damage.empty))
+MEMBER, LEADER, GROUP = ("a member", a_member), ("the leader", the_group_leader), ("the group", the_group)
+BLOWS = {
+    "last stretch": ((CUT_OFF, MEMBER), (CUT_OFF, LEADER), (WIPE, MEMBER), (WIPE, GROUP)),
+    "amid a hunt": ((KILL, MEMBER), (KILL, LEADER), (PAUSE, LEADER), (CUT_OFF, MEMBER), (WIPE, GROUP)),
+    "amid an induction": ((KILL, LEADER), (("kill the children of", kill_children), LEADER), (PAUSE, LEADER),
+                          (CUT_OFF, LEADER), (WIPE, GROUP)),
+    "amid an outgrowing proof": ((KILL, MEMBER), (KILL, GROUP), (PAUSE, LEADER), (WIPE, MEMBER)),
+}
+
+METHOD_KINDS = [
+    Kind(f"aimed: {moment}, {verb} {who}", choose, functools.partial(at_the_end, harm), moment=moment,
+         needs_isolation=harm is isolate, edition=5)
+    for moment, blows in BLOWS.items() for (verb, harm), (who, choose) in blows
+] + [
+    Kind(f"aimed: a recovery, {verb} {who}", the_group,
+         functools.partial(in_recovery, a_member, choose, harm), moment="amid a proof",
+         needs_isolation=harm is isolate, edition=5)
+    for (verb, harm), (who, choose) in ((CUT_OFF, MEMBER), (CUT_OFF, LEADER), (WIPE, MEMBER), (WIPE, LEADER))
 ]

@@ -16,6 +16,7 @@ def campaign(folder, *flags):
     load = "--gap-s 0 --scale 0.3 --workers 4 --large-users 2 --small-users 1"
     load += " --wide-users 0 --calm-s 0 --prompt-s 20"  # Beside other tests. See test_time.py.
     load += " --hand-over-users 0 --ladder-users 0 --walk-users 0 --hurried-users 0 --cell-users 0"
+    load += " --induced-users 0 --hunt-users 0"
     words = [*load.split(), *map(str, flags), *([] if can_isolate() else ["--loopback"])]
     done = subprocess.run([ROOT / "scripts" / "campaign", "run", "--dir", folder, *words],
                           capture_output=True, text=True)

@@ -190,6 +190,12 @@ def proof_falls(depth=None):
                 change("view 32", progress=at("3", depth, states=4)))
 
 
+def shared_by_two(*names):
+    views = (change(f"view {time}", busy={"v": ["1"], "w": ["1"]}, progress=at("1", 2, states=time))
+             for time in (31, 32, 35, 39))
+    return both(*views, change_result("1", searched_by=[{"name": name} for name in names]))
+
+
 UNREACHED = {"verdict": "incomplete", "cause": "not_reached", "states": 0}
 
 DOCTORINGS = [
@@ -305,11 +311,16 @@ DOCTORINGS = [
     (out_of_time("finish_by", finish_by=96), "no_avoidable_incomplete"),
     (out_of_time("no_room", max_time=1), "no_avoidable_incomplete"),
     (out_of_time("finish_by", finish_by=32.5), "deadlines_are_kept"),
+    (both(proof_falls(), add("take_up", job="3", at=32.5, states=4)), "calm_costs_no_search"),
+    (both(proof_falls(), add("take_up", job="3", at=31.5, states=5)), "calm_costs_no_search"),
+    (both(proof_falls(), add("take_up", job="3", at=60, states=5)), "calm_costs_no_search"),
+    (shared_by_two("v"), "results_name_their_workers"),
 ]
 
 
 @pytest.mark.parametrize("doctor", [
     revoke_a_prover, out_of_time("max_time", max_time=30), out_of_time("finish_by", finish_by=95),
+    shared_by_two("v", "w"), both(proof_falls(), add("take_up", job="3", at=32.5, states=5)),
     both(proof_falls(), add("assignment", job="3", at=31.5)), change("stop", sent=294, notice_s=25)])
 def test_what_the_promises_allow_passes(doctor):
     history = sound_history()
@@ -452,6 +463,9 @@ def test_recovery_ends_at_a_rise_that_is_not_a_late_report():
     records += [record for record in sound_history().values() if record["type"] in ("start", "call")]
     assert recovery_times(Evidence(records)) == {("crash", "from the last progress"): [5],
                                                  ("crash", "from the fault"): [4],
+                                                 ("crash", "from the fault, less the time in line"): [4],
                                                  ("crash", "from a lone fault"): [4]}
+    records[3]["in_line"] = ["1"]
+    assert recovery_times(Evidence(records))["crash", "from the fault, less the time in line"] == [3]
     records[3]["progress"]["1"]["waiting"] = "levels 3 to 9 to be searched again"
     assert recovery_times(Evidence(records), repeats=True)["crash", "from the fault"] == [3]

@@ -19,10 +19,14 @@ from .variants import build_version
 ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledger|differ from the ledger|"
                     "not expanded in full|was not planned|does not hold states|not what its manifest lists|"
                     "has no predecessor|has no step to the trace|a request failed|"
-                    "a stretch's|a stretch (has not|was closed|changed|that)|has less progress|"
-                    "do not add up|successor changed|an owner is malformed")
-HAND_OVERS = re.compile(r"job (\d+) (?:ends its proof|goes on by levels), since (.*)")
+                    "a member has (not|retired)|a member's tables|are not those that they got|was not filed|"
+                    "do not fit together|changed on their way|a gift has changed|has less progress|"
+                    "do not add up|successor changed|is malformed|has had a state twice|lacks a piece that|"
+                    "lies below the line|have changed in memory|trees of cells disagree")
+HAND_OVERS = re.compile(r"job (\d+) (?:ends its cells|goes on by levels), since (.*)")
 ASSIGNMENTS = re.compile(r"^\[(\S+ \S+)\] .* job (\d+): .* led by (\S+)$", re.MULTILINE)
+TAKE_UPS = re.compile(r"^\[(\S+ \S+)\] .* job (\d+) takes up a checkpoint of its cells, with (\d+) state",
+                      re.MULTILINE)
 RACKS = 3
 SPARES = 2
 DEFAULT_NOTICE_S = 25
@@ -182,6 +186,9 @@ class Testbed:
                 self.history.add("hand_over", job=job, why=why)
             for stamp, job, _ in ASSIGNMENTS.findall(log):
                 self.history.add("assignment", job=job, at=datetime.fromisoformat(stamp).timestamp())
+            for stamp, job, states in TAKE_UPS.findall(log):
+                self.history.add("take_up", job=job, at=datetime.fromisoformat(stamp).timestamp(),
+                                 states=int(states))
             if (node.folder / "etcd.log").exists():
                 shutil.copy(node.folder / "etcd.log", node.log.with_suffix(".etcd.log"))
         self.other_build.unlink()

@@ -1,11 +1,12 @@
 """The variants that the load submits, and their right answers.
 
 A variant is named by a line such as "lanes LANES=4 STATES=45 max_depth=100": an example, its parameters in
-capitals, and its limits, among which is `exhaustive=1`.
+capitals, and its limits, among which are `exhaustive=1` and `trace=first`.
 """
 import json
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import RINGCHECK, ROOT
@@ -15,6 +16,7 @@ EXACT_KEYS = ("verdict", "states", "depth", "levels", "digest", "violation", "me
 COVERED_KEYS = ("caveats", "coverage", "bounds", "assumptions", "larger_bounds", "done_reached",
                 "aborts_reached", "progress_reached")  # These are exact only in a `safe`.
 MOST_CALM_LANES_STATES = 2e9
+LIMIT_TYPES = {"exhaustive": bool, "trace": str}  # The others are numbers.
 
 SMALL = (
     "lanes LANES=3 STATES=10",
@@ -61,6 +63,20 @@ WIDE = (
     "faa-revoke SLOTS=3 FAULTS=2 MESSAGES=any",
 )
 
+# No search ends at these sizes. Induction proves the first two, and must leave the third to random runs.
+INDUCED = (
+    "credit-ring SLOTS=64 WINDOW=32 MESSAGES=any",
+    "fetch-add-tail SLOTS=64 WINDOW=64 MESSAGES=100000",
+    "fetch-add-tail SLOTS=64 WINDOW=64 BUG=NO_SETTLE MESSAGES=any",
+)
+
+# At these sizes only random runs find the bugs, after 4 to 20 s of one core. A group deals out their seeds.
+HUNTED = tuple(f"deep-bugs/{variant} SLOTS=128 MESSAGES=400 trace=first" for variant in (
+    "standby-replay WINDOW=160 FAULTS=2 BUG=REUSE_ON_CREDIT",
+    "standby-replay WINDOW=128 FAULTS=2 BUG=SAME_SLOT",
+    "failback-arm WINDOW=128 SIGNAL=16 LAZY=16 FAULTS=2 BUG=3",
+    "lost-wakeup WINDOW=127 BUG=2"))
+
 # A variant whose SLOTS grows, and its sizes. The first breaks at 12 slots, and the last meets its limit.
 LADDERS = (
     ("narrow-tail MESSAGES=13", (6, 7, 8, 12, 16)),
@@ -69,7 +85,7 @@ LADDERS = (
 )
 
 # The wide night's files keep their sizes, unlike the examples of the same names.
-FOLDERS = ("bench/wide-night", "bench/coupled-night", "tests/cli", "tests/campaign", "examples")
+FOLDERS = ("bench/wide-night", "bench/coupled-night", "tests/cli", "tests/campaign", "examples", "bench")
 
 
 def large_variants(scale):
@@ -120,7 +136,7 @@ def cell_variants(scale):
 
 
 def handed_over_variants(scale):
-    """Their proofs begin by stretches. All but the first must then hand over to the search by levels."""
+    """Their proofs begin by cells. All but the first must then hand over to the search by levels."""
     side = max(16, round(24 * scale ** (1 / 3)))
     return (
         f"cubes SIDE={side}",
@@ -145,6 +161,8 @@ def variants_to_answer(options):
     rungs = tuple(f"{variant} SLOTS={size}" for variant, sizes in LADDERS for size in sizes)
     return (SMALL + (large_variants(options.scale) if options.large_users else ())
             + (WIDE if options.wide_users else ())
+            + (INDUCED if options.induced_users else ())
+            + (HUNTED if options.hunt_users else ())
             + (walked_variants(options.scale) if options.walk_users else ())
             + (hurried_variants(options.scale) if options.hurried_users else ())
             + (long_variants(options.scale) if options.long_users else ())
@@ -159,7 +177,7 @@ def parse(variant):
     pairs = [setting.split("=") for setting in settings]
     file = next(filter(Path.exists, (ROOT / folder / f"{example}.ring" for folder in FOLDERS)))
     return (file, {name: value for name, value in pairs if name.isupper()},
-            {name: True if name == "exhaustive" else int(value) for name, value in pairs if name.islower()})
+            {name: LIMIT_TYPES.get(name, int)(value) for name, value in pairs if name.islower()})
 
 
 def command_arguments(variant):
@@ -220,16 +238,17 @@ def build_version():
     return subprocess.run([RINGCHECK, "--version"], capture_output=True, text=True, check=True).stdout.strip()
 
 
-def find_answers(variants, path=None, threads=None):
+def find_answers(variants, path=None, threads=None, at_once=1):
     """The answer of each variant. The file at `path` supplies those that it has, and is given the others."""
     stored = {"version": build_version(), "answers": {}}
     if path and Path(path).exists():
         stored = json.loads(Path(path).read_text())
-    for variant in variants:
-        if variant not in stored["answers"]:
-            if stored["version"] != build_version():
-                raise RuntimeError(f"{path} lacks {variant}, and is of another build: {stored['version']}")
-            stored["answers"][variant] = answer(variant, threads)
+    lacking = [variant for variant in dict.fromkeys(variants) if variant not in stored["answers"]]
+    if lacking and stored["version"] != build_version():
+        raise RuntimeError(f"{path} lacks {lacking[0]}, and is of another build: {stored['version']}")
+    with ThreadPoolExecutor(at_once) as pool:
+        for variant, found in zip(lacking, pool.map(lambda variant: answer(variant, threads), lacking)):
+            stored["answers"][variant] = found
             if path:
                 Path(path).write_text(json.dumps(stored))
     return stored["answers"]

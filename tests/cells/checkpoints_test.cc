@@ -53,10 +53,8 @@ class CellCheckpoints : public testing::Test {
     for (const auto& disk : disks) list.push_back(group.start(disk));
   }
 
-  // No state is expanded twice unless `may_repeat`.
-  void finish(bool may_repeat) {
-    const SearchOutcome outcome = group.finish();
-    (may_repeat ? expect_same_states(outcome, by_levels) : expect_same_proof(outcome, by_levels));
+  void finish() {
+    expect_same_proof(group.finish(), by_levels);
     EXPECT_EQ(group.leader().status().failed_checks, 0);
   }
 
@@ -71,7 +69,63 @@ TEST_F(CellCheckpoints, APowerCutCostsOnlyTheWorkSinceTheLast) {
     start_on(cut_power(group), group.assignment.members);
     EXPECT_GT(resume(), before - 2'000);
   }
-  finish(false);
+  finish();
+}
+
+TEST_F(CellCheckpoints, ALeaderShowsAllThatItIsRestoring) {
+  begin_with(group, 4);
+  run_to(9'000);
+  const uint64_t saved = suspend();
+  start_on(cut_power(group), group.assignment.members);
+  group.assignment.suspend = false;
+  group.assign();
+  group.run_until([&] { return group.leader().take_note().starts_with("takes up a checkpoint"); });
+  EXPECT_EQ(states(), saved);
+  finish();
+}
+
+TEST_F(CellCheckpoints, NobodyWaitsForAMemberThatIsSlowToSave) {
+  group.config.final_progress = 0;
+  begin_with(group, 6);
+  run_to(4'000);
+  group.pause(any_follower(group), 10 * group.config.tuning.most_lost_us);
+  group.run_for(2 * group.config.tuning.most_lost_us);
+  const uint64_t before = states();
+  group.run_for(group.config.tuning.most_lost_us);
+  EXPECT_GT(states(), before + 100);
+  finish();
+}
+
+TEST_F(CellCheckpoints, AMemberThatHearsOfACutLateStillHasAPartInIt) {
+  group.config.final_progress = 0;  // So no audit waits for it first.
+  group.config.tuning.cell_states = 1 << 18;
+  begin_with(group, 4);
+  run_to(3'000);
+  group.leader().take_note();
+  group.run_until([&] { return group.leader().take_note().starts_with("has a checkpoint"); });
+  group.tamper = [late = any_follower(group)](MemberId /*from*/, MemberId to, Message& message) {
+    if (to == late && search::header_of(*message).lane == search::Lane::kControl)
+      message = std::make_shared<std::string>();
+  };
+  group.run_for(3 * group.config.tuning.most_lost_us);
+  group.tamper = nullptr;
+  run_to(11'000);
+  start_on(cut_power(group), group.assignment.members);
+  EXPECT_GT(resume(), 9'000);
+  finish();
+}
+
+// With slow links, states and gifts are on their way at every cut.
+TEST_F(CellCheckpoints, WhatWasOnItsWayAtACutIsRestored) {
+  group.max_delay_us = 3'000;
+  begin_with(group, 2);
+  for (uint64_t before = 2'000; before < 12'000; before += 1'000) {
+    run_to(before);
+    start_on(cut_power(group), group.assignment.members);
+    group.add_members(1);
+    resume();
+  }
+  finish();
 }
 
 TEST_F(CellCheckpoints, ADiskThatIsGoneCostsOnlyItsShare) {
@@ -81,7 +135,7 @@ TEST_F(CellCheckpoints, ADiskThatIsGoneCostsOnlyItsShare) {
   disks.pop_back();
   start_on(disks, group.assignment.members);
   EXPECT_GT(resume(), 5'000);
-  finish(true);
+  finish();
 }
 
 TEST_F(CellCheckpoints, ADamagedImageCostsOnlyItsShare) {
@@ -93,7 +147,7 @@ TEST_F(CellCheckpoints, ADamagedImageCostsOnlyItsShare) {
   }
   start_on(disks, group.assignment.members);
   EXPECT_GT(resume(), 5'000);
-  finish(true);
+  finish();
 }
 
 TEST_F(CellCheckpoints, ALossAfterARestoreIsRepaired) {
@@ -107,7 +161,7 @@ TEST_F(CellCheckpoints, ALossAfterARestoreIsRepaired) {
   uint64_t least = UINT64_MAX;
   group.run_until([&] { return least = std::min(least, states()), false; });
   EXPECT_GT(least, 6'000);
-  finish(true);
+  finish();
 }
 
 TEST_F(CellCheckpoints, AJobThatIsSetAsideGoesOnOnOtherWorkersAndLosesNothing) {
@@ -125,7 +179,7 @@ TEST_F(CellCheckpoints, AJobThatIsSetAsideGoesOnOnOtherWorkersAndLosesNothing) {
     start_on(cut_power(group), group.assignment.members);
     EXPECT_GE(resume(), saved);
   }
-  finish(false);
+  finish();
 }
 
 TEST_F(CellCheckpoints, AJobWithNoRoomSaysWhatItWouldLoseAndKeepsTheLastCheckpoint) {
@@ -137,7 +191,7 @@ TEST_F(CellCheckpoints, AJobWithNoRoomSaysWhatItWouldLoseAndKeepsTheLastCheckpoi
   EXPECT_GT(group.leader().status().redo_s, 0);
   start_on(cut_power(group), group.assignment.members);
   EXPECT_GT(resume(), 4'000);
-  finish(false);
+  finish();
 }
 
 TEST_F(CellCheckpoints, LeaversHandTheirCellsOverEvenIfAllLeave) {
@@ -155,7 +209,7 @@ TEST_F(CellCheckpoints, LeaversHandTheirCellsOverEvenIfAllLeave) {
     run_until_released();
     EXPECT_GE(states(), most);
   }
-  finish(false);
+  finish();
 }
 
 TEST_F(CellCheckpoints, ALeaverIsNotWaitedForIfItsCellsAreSoonerSearchedAgain) {
@@ -169,8 +223,25 @@ TEST_F(CellCheckpoints, ALeaverIsNotWaitedForIfItsCellsAreSoonerSearchedAgain) {
   group.assign();
   run_until_released();
   EXPECT_TRUE(group.disk(group.assignment.leader).files.empty());
-  finish(true);
+  finish();
   EXPECT_EQ(group.finish().recoveries, 0);
+}
+
+TEST_F(CellCheckpoints, FullMembersAreNotStoppedForTheFewCellsOfANewcomer) {
+  group.config.final_progress = 0;
+  group.config.tuning.checkpoint_us_per_byte = 0.1;
+  group.config.tuning.most_lost_us = SearchTuning().most_lost_us;
+  begin_with(group, 3);
+  run_to(9'000);
+  begin_with(group, 1);
+  const MemberId leaver = group.assignment.members.back();
+  group.run_until([&] { return searching_us(group.member(leaver)) > 1'000; });
+  group.unlist(leaver);
+  group.assignment.leaving = {leaver};
+  group.assign();
+  run_until_released();
+  EXPECT_TRUE(group.disk(group.assignment.leader).files.empty());
+  finish();
 }
 
 TEST_F(CellCheckpoints, DisksThatComeBackLateAreTakenUp) {
@@ -183,7 +254,7 @@ TEST_F(CellCheckpoints, DisksThatComeBackLateAreTakenUp) {
   group.assign();
   run_until_released();
   EXPECT_GT(states(), 9'000);
-  finish(false);
+  finish();
 }
 
 // The leader is still surveying when the images turn up, and the others have soon done all that they can.
@@ -198,7 +269,7 @@ TEST_F(CellCheckpoints, TheAuditWaitsForALeaderThatMustFileTheInitialStateAgain)
   group.add_members(1);
   group.assignment.leader = group.assignment.members.back();
   group.assign();
-  finish(true);
+  finish();
 }
 
 TEST_F(CellCheckpoints, AFullDiskMakesThemRarerAndNoLeaverWaitsForOne) {
@@ -218,7 +289,7 @@ TEST_F(CellCheckpoints, AFullDiskMakesThemRarerAndNoLeaverWaitsForOne) {
   group.assign();
   group.run_for(2'000);
   EXPECT_EQ(group.leader().status().released, std::vector{leaver});
-  finish(true);
+  finish();
 }
 
 TEST(CellHolds, DearStatesAreTakenInSmallBatchesSoThatOrdersNeedNotWait) {
@@ -255,7 +326,7 @@ TEST_F(CellCheckpoints, StatesAreNotWrittenAgainAndAgain) {
   size_t bytes = 0;
   for (const auto& [name, size] : written) bytes += size;
   EXPECT_LT(bytes, 3 * 8 * by_levels.states);
-  finish(false);
+  finish();
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // A proof by cells while its group changes and its network fails.
+#include <fmt/format.h>
+
 #include "cells/storms.h"
 
 namespace ringcheck {
@@ -14,7 +16,7 @@ TEST(CellFaults, ALossCostsLittleMoreThanThatMembersShare) {
   uint64_t least = UINT64_MAX;
   group.run_until([&] { return least = std::min(least, group.leader().status().states), false; });
   EXPECT_GT(least, 6'000);
-  expect_same_states(group.finish(), by_levels);
+  expect_same_proof(group.finish(), by_levels);
   EXPECT_EQ(group.finish().recoveries, 1);
 }
 
@@ -28,7 +30,7 @@ TEST(CellFaults, ANewLeaderGoesOnWhetherOrNotTheOldOneIsLost) {
     group.assign();
     group.run_for(5'000);
     EXPECT_GT(group.leader().status().states, 6'000);
-    expect_same_states(group.finish(), on_one_thread(long_lanes()));
+    expect_same_proof(group.finish(), on_one_thread(long_lanes()));
   }
 }
 
@@ -93,7 +95,20 @@ TEST(CellFaults, ASilentMemberIsSuspectedAndNeverGivesSafe) {
   EXPECT_FALSE(group.leader().outcome());
   EXPECT_EQ(group.leader().status().suspects, std::vector{silent});
   group.assign();
-  expect_same_states(group.finish(), on_one_thread(long_lanes()));
+  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+}
+
+TEST(CellFaults, TheLogSaysWhomALargeGroupWaitsFor) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  begin_with(group, 16);
+  run_to_states(group, 5'000);
+  const MemberId silent = any_follower(group);
+  group.pause(silent, 1'000'000);
+  group.run_for(500'000);
+  group.leader().take_note();
+  std::string note;
+  group.run_until([&] { return !(note = group.leader().take_note()).empty(); });
+  EXPECT_NE(note.find(fmt::format("the most silent is {:04x}", silent & UINT16_MAX)), note.npos) << note;
 }
 
 // In a tree each state is made once, so one that is dropped is missed.
@@ -119,7 +134,7 @@ TEST(CellStorms, NoCheckFailsAndTheAnswerIsThatOfLevels) {
       if (HasFailure()) return;
       SCOPED_TRACE(seed);
       const Ending ending = prove_in_a_storm(lanes, cells_config(lanes), seed);
-      expect_same_states(ending.outcome, by_levels);
+      expect_same_proof(ending.outcome, by_levels);
       EXPECT_EQ(ending.failed_checks, 0);
     }
   }

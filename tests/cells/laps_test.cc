@@ -1,4 +1,5 @@
 // Proofs of many laps, by ranges and by surveyed bands.
+#include "cells/leader/ranges.h"
 #include "cells/storms.h"
 
 namespace ringcheck {
@@ -36,7 +37,7 @@ class CellLaps : public testing::TestWithParam<bool> {
     uint64_t least = UINT64_MAX;
     group.run_for(20'000);
     group.run_until([&] { return least = std::min(least, group.leader().status().states), false; });
-    expect_same_states(group.finish(), by_levels());
+    expect_same_proof(group.finish(), by_levels());
     EXPECT_EQ(group.leader().status().failed_checks, 0);
     return least;
   }
@@ -55,6 +56,17 @@ TEST_P(CellLaps, EveryGroupGivesTheSame) {
     expect_same_proof(other.finish(), by_levels());
     EXPECT_EQ(other.leader().status().failed_checks, 0);
   }
+}
+
+TEST(CellRanges, ALargeGroupSharesOnlyLargerValues) {
+  const MemberConfig config{.final_progress = 4'000};
+  const auto goes_by_ranges = [&](double value_us, size_t members) {
+    const cells::Base base{.hints = {.value_states = 600'000, .value_us = value_us}};
+    return cells::plan_lap(base, config, members, false).by_ranges;
+  };
+  EXPECT_FALSE(goes_by_ranges(3e6, 16));
+  EXPECT_TRUE(goes_by_ranges(3e6, 128));
+  EXPECT_FALSE(goes_by_ranges(8e6, 1'000));
 }
 
 // No entries arrive, and no lap can end.
@@ -95,6 +107,22 @@ TEST_P(CellLaps, TheCountOfStatesNeverFallsWithoutAFault) {
   });
 }
 
+TEST(CellLapsOfAYoungProof, OneEndsWhenTheGroupGrowsAndTheLineNeverFalls) {
+  MemberConfig config = laps_config(false);
+  config.tuning.message_us = 1'000;  // So it is young for long.
+  TestGroup group(lanes_model(kLong), config);
+  begin_with(group, 1);
+  group.run_to_level(40);
+  uint32_t line = group.leader().status().level;
+  begin_with(group, 7);
+  group.run_until([&] {
+    EXPECT_GE(group.leader().status().level, line);
+    line = group.leader().status().level;
+    return HasFailure();
+  });
+  expect_same_proof(group.finish(), on_one_thread(kLong));
+}
+
 TEST_P(CellLaps, MemoryIsFlat) {
   const auto peak_bytes = [&](uint32_t values) {
     LanesOptions lanes = kLong;
@@ -107,6 +135,29 @@ TEST_P(CellLaps, MemoryIsFlat) {
     return peak;
   };
   EXPECT_LT(peak_bytes(1'200), peak_bytes(400) * 3 / 2);
+}
+
+TEST_P(CellLaps, ASmallPieceIsCopiedInOneParcelHoweverManyRunsItHas) {
+  group.config.tuning.window_bytes = SearchTuning().window_bytes;
+  group.config.tuning.batch_bytes = SearchTuning().batch_bytes;
+  group.config.tuning.cell_states = 8;
+  std::map<bool, int> parcels;  // By whether they end a piece.
+  group.tamper = [&](MemberId /*from*/, MemberId /*to*/, Message& message) {
+    const search::FrameHeader header = search::header_of(*message);
+    search::Reader reader(std::string_view(*message).substr(sizeof header));
+    cells::Wave wave;
+    cells::Parcel parcel{};
+    cells::PieceHead head;
+    if (header.lane != search::Lane::kLevels || header.kind != search::FrameKind::kData) return;
+    reader(wave, parcel);
+    if (parcel != cells::Parcel::kPiece) return;
+    reader(head);
+    ++parcels[head.end.has_value()];
+  };
+  begin(3);
+  expect_same_proof(group.finish(), by_levels());
+  EXPECT_GT(parcels[true], 0);
+  EXPECT_EQ(parcels[false], parcels[true]);
 }
 
 TEST_P(CellLaps, ABaseOutlastsADomain) {
@@ -147,10 +198,13 @@ Ending prove_laps_in_a_storm(bool by_ranges, uint64_t seed) {
 
 TEST_P(CellLaps, NoStormChangesTheAnswerOrFailsACheck) {
   const SearchOutcome expected = on_one_thread(kStormy);
-  for (uint64_t seed = 1; seed <= chaos_seeds(40) && !HasFailure(); ++seed) {
+  std::vector<uint64_t> seeds{672};  // Slow members survey for longer than they search.
+  for (uint64_t seed = 1; seed <= chaos_seeds(40); ++seed) seeds.push_back(seed);
+  for (const uint64_t seed : seeds) {
+    if (HasFailure()) return;
     SCOPED_TRACE(seed);
     const Ending ending = prove_laps_in_a_storm(GetParam(), seed);
-    expect_same_states(ending.outcome, expected);
+    expect_same_proof(ending.outcome, expected);
     EXPECT_EQ(ending.failed_checks, 0);
   }
 }

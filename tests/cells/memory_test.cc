@@ -1,4 +1,5 @@
 // A proof by cells that outgrows its memory, and then its disk.
+#include "cells/owner/pile.h"
 #include "cells/proofs.h"
 
 namespace ringcheck {
@@ -69,6 +70,53 @@ TEST(CellMemory, ASmallMemberGivesItsCellsToLargerOnes) {
   EXPECT_EQ(group.member(group.assignment.members.back()).status().last_trouble, "");
 }
 
+// The first member began alone, so it has all cells of the bands that are not yet due. All 7,776 states of a
+// value enter at a lap's end.
+TEST(CellMemory, ALapEndsThoughNoMemberHasRoomForAWholeBase) {
+  const LanesOptions lanes{
+      .lanes = 6, .length = 6, .progress_lanes = 1, .padding_words = 40, .first_length = 20};
+  MemberConfig config = cells_config(lanes);
+  config.final_progress = lanes.first_length - 1;
+  config.memory_bytes = 350'000;
+  config.disk_bytes = 100'000;
+  config.tuning.cell_states = 1'000;
+  config.tuning.slice_states = 64;
+  config.tuning.window_bytes = 16 << 10;
+  TestGroup group(lanes_model(lanes), config);
+  group.scratch = std::make_unique<MemoryScratch>(config.disk_bytes);
+  begin_with(group, 1);
+  group.run_until([&] { return group.leader().status().states > 1'500; });
+  begin_with(group, 11);
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+  EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
+  for (const MemberId member : group.assignment.members)
+    EXPECT_EQ(group.member(member).status().last_trouble, "");
+}
+
+TEST(CellMemory, APileIsCompressedOnDiskAndLeavesItsRoomToOtherFiles) {
+  constexpr size_t kRuns = 20;
+  const std::string run(shard::kSegmentBytes, 'x');
+  MemoryScratch scratch((kRuns + 2) * shard::kLeastPageBytes);
+  cells::Store first({.scratch = &scratch}, 1);
+  cells::Store second({.scratch = &scratch}, 1);
+  const auto spills = [&](cells::Pile& pile, size_t runs) {
+    for (size_t added = 0; added < runs; ++added) pile.add(run, 1);
+    pile.spill(UINT64_MAX, false);
+    return pile.memory_bytes() < shard::kSegmentBytes;
+  };
+  cells::Pile lasting(first);
+  ASSERT_TRUE(spills(lasting, 1));
+  for (cells::Store* store : {&first, &second, &first}) {
+    std::optional<cells::Pile> pile(*store);
+    ASSERT_TRUE(spills(*pile, kRuns));
+    std::string read;
+    for (cells::Pile::Place at; pile->read_run(at, read);) EXPECT_EQ(read, run);
+    pile.reset();
+    store->file.trim();
+    EXPECT_EQ(scratch.quota.used_bytes(), shard::kLeastPageBytes);
+  }
+}
+
 // 117,649 states in one band, so that none is ever freed.
 class CellOverflow : public testing::Test {
  protected:
@@ -89,7 +137,7 @@ class CellOverflow : public testing::Test {
   SearchOutcome finish() {
     static const SearchOutcome by_levels = on_one_thread(lanes);
     const SearchOutcome outcome = group.finish();
-    expect_same_states(outcome, by_levels);
+    expect_same_proof(outcome, by_levels);
     EXPECT_EQ(group.leader().status().failed_checks, 0);
     EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
     return outcome;

@@ -14,7 +14,8 @@ BLIND_RETRY = LITMUS / "blind-retry-ring.ring"
 LANES = ROOT / "examples/lanes.ring"
 WEAK_SAFE = ROOT / "tests/cli/weak-safe.ring"
 LONG_TRACE = ROOT / "tests/cli/long-trace.ring"
-LIMIT_S = 120  # For one command.
+LIMIT_S = 600  # It only ends a command that hangs. Beside the other tests, sound ones have taken 88 s.
+STARTED_LIMIT_S = 120
 
 RESULT_KEYS = {
     "job", "user", "file", "params", "state", "verdict", "reason", "states", "depth", "digest", "transitions",
@@ -46,7 +47,7 @@ def started(*arguments):
     """A running command, which is killed if it takes too long."""
     command = [BINARY, *map(str, arguments)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment()) as process:
-        limit = threading.Timer(LIMIT_S, process.kill)
+        limit = threading.Timer(STARTED_LIMIT_S, process.kill)
         limit.start()
         try:
             yield process

@@ -28,7 +28,17 @@ def test_a_ring_is_safe_for_every_length():
     assert (result["verdict"], result["method"], result["params"]["MESSAGES"]) == ("safe", "forms", "any")
     assert result["length"] == {"parameter": "MESSAGES", "from": 1, "searched": None, "skipped": False}
     assert result["coverage"]["covers"] == [{"name": "a replay", "reached": True}]
-    assert run("check", ring, "-DMESSAGES=any", status=0).stdout.startswith("safe for every MESSAGES: ")
+    text = run("check", ring, "-DMESSAGES=any", status=0).stdout
+    assert text.startswith("safe for every MESSAGES: ") and "reuse of rx.slot" in one_line(text)
+
+
+@pytest.mark.parametrize("eras, bits", [(1, 62), (2, 61), (5, 59), (8, 59)])
+def test_a_record_leaves_its_count_only_some_bits(tmp_path, eras, bits):
+    ring = counting(tmp_path, "var tail: Tail = Tail(era = 1, sent = n); assert(tail.sent == n);",
+                    f"struct Tail {{ era: 1..{eras}; sent: 0..MESSAGES; }}")
+    assert check(ring, status=0)["length"]["bits"] == {"Tail.sent": bits}
+    text = run("check", ring, "-DMESSAGES=any", status=0).stdout
+    assert text.startswith(f"safe for every MESSAGES at which Tail.sent fits {bits} bits: ")
 
 
 @pytest.mark.parametrize("design", [
@@ -147,6 +157,26 @@ def test_independent_rings_are_proved_one_by_one():
     assert check(ring, "RINGS=2", "BUG=NO_SETTLE", status=1)["length"]["searched"] == 1
 
 
+ANSWERS = """param MESSAGES = 4; param LAST = 0; fabric { } host client { } host server { }
+    qp link: client <-> server; stream requests: MESSAGES; stream answers: MESSAGES;
+    service asker on client {
+      var credits: 0..2 = 2; var sent: 0..MESSAGES; var got: 0..MESSAGES;
+      loop { choose {
+        when (sent < MESSAGES && credits > 0) { send(link, 0); poll(link); sent += 1; credits -= 1; }
+        when (has_notice(link)) { recv(link); credits += 1; got += 1; deliver(answers, got); } } } }
+    service answerer on server {
+      var got: 0..MESSAGES;
+      loop { recv(link); got += 1; deliver(requests, got);
+             if (got != LAST) { send(link, 0); poll(link); } } }"""
+
+
+def test_a_stream_that_answers_another_is_as_long(tmp_path):
+    (tmp_path / "a.ring").write_text(ANSWERS)
+    result = check(tmp_path / "a.ring", status=0)
+    assert result["params"] == {"MESSAGES": "any", "LAST": 0} and "one_class" not in json.dumps(result)
+    assert check(tmp_path / "a.ring", "LAST=90", status=1)["violation"]["kind"] == "stuck"
+
+
 def test_a_refusal_gives_the_line():
     done = run("check", EXAMPLES / "shared-inbox.ring", "-DMESSAGES=any", status=2)
     assert "error: MESSAGES cannot be 'any', because " in done.stderr
@@ -216,3 +246,14 @@ def test_code_of_a_short_length_does_not_break_an_undecided_result(tmp_path):
           if (early && !seen) { var n: 0..50000 = any(0, 50000); await (done); y = n % 2 == 1; }
         }""")
     assert "default bounds show no violation" in check(file, status=3, flags=["--max-states=10000"])["reason"]
+
+
+def test_at_real_sizes_a_few_laps_are_hunted_before_every_shorter_length():
+    result = check(ROOT / "bench/outsider/01-lazy-head.ring", "SLOTS=128", "DEPTH=256", "BUG=true", status=1)
+    assert result["params"]["MESSAGES"] == "any"
+    assert (result["length"]["searched"], result["length"]["skipped"]) == (512, True)
+
+
+def test_a_clean_hunt_of_a_few_laps_proves_nothing(tmp_path):
+    ring = counting(tmp_path, "assert(MESSAGES != 2);", "host wide { mem pad[128]: bool; }")
+    assert check(ring, status=1)["length"]["searched"] == 2

@@ -43,6 +43,12 @@ def test_a_wrap_past_100_000_steps_gets_its_trace(tmp_path):
     assert violation["kind"] == "stuck" and violation["depth"] > 100_000
 
 
+def test_a_wrap_of_16_bits_gets_a_trace_at_its_real_width(tmp_path):
+    result = check(tmp_path, WRAP, "-DWRAP=65536", "--trace-out", tmp_path / "a.trace", status=1)
+    assert result["violation"]["kind"] == "stuck" and result["violation"]["depth"] > 4 * 65535
+    assert "h.taken = 65535" in " ".join(result["violation"]["summary"])
+
+
 def test_the_default_depth_names_its_option(tmp_path):
     result = check(tmp_path, WRAP, "--exhaustive", status=3)
     assert result["cause"] == "max_depth" and "`--max-depth`" in result["reason"]

@@ -99,7 +99,8 @@ def test_a_clean_search_at_smaller_sizes_is_no_verdict_either(tmp_path):
 
 
 def test_an_incomplete_says_what_smaller_sizes_have_shown():
-    text = " ".join(run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", status=3).stdout.split())
+    done = run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", "--no-induction", status=3)
+    text = " ".join(done.stdout.split())
     assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs" in text
 
 
@@ -118,7 +119,8 @@ SHALLOW = """param MESSAGES = 120; param SLOTS = 100; fabric { }
 
 def test_an_incomplete_says_early_that_a_proof_is_out_of_reach_and_then_what_the_runs_never_saw(tmp_path):
     (tmp_path / "a.ring").write_text(SHALLOW)
-    done = run("check", tmp_path / "a.ring", "--max-time=4s", "--workers=1", status=3)
+    # The smaller sizes come first, and take 2 s of a fast processor.
+    done = run("check", tmp_path / "a.ring", "--max-time=15s", "--workers=1", "--no-induction", status=3)
     assert "That is far beyond the job's limit" in " ".join(done.stderr.split())
     text = " ".join(done.stdout.split())
     assert "random runs met no violation" in text
@@ -145,3 +147,9 @@ def test_a_bug_that_needs_no_lap_gets_the_short_trace_of_smaller_sizes(tmp_path)
 def test_the_summary_of_a_long_run_opens_with_the_harm():
     [result] = run_json("simulate", *REAL_REPLAY, "-DBUG=NO_CLOSE", "--runs=2000", status=1)
     assert "failed, but landed late" in result["violation"]["summary"][0]
+
+
+def test_a_survey_of_long_histories_fits_the_least_memory():
+    sizes = "SLOTS=128 BATCH=8 WINDOW=32 SIGNAL=8 MESSAGES=400 FAULTS=2 BUG=3".split()
+    run("check", ROOT / "bench/deep-bugs/faa-revoke.ring", *[f"-D{size}" for size in sizes], "--workers=1",
+        "--memory=256M", "--trace=first", status=1)

@@ -1,4 +1,4 @@
-"""Proofs by induction, which `check` tries only under RINGCHECK_INDUCTION=1."""
+"""Proofs by induction through `check`."""
 import json
 import shutil
 import subprocess
@@ -8,7 +8,8 @@ from cli_support import BINARY, LIMIT_S, RESULT_KEYS, ROOT, environment
 
 RING = ROOT / "bench/failover-ring.ring"
 REAL = RING, "-DSLOTS=128", "-DDEPTH=256"
-# Forms give each stream an end of its own, so they cannot tell that the two are equally long.
+# The two streams' slots repeat too seldom together for forms to give them one end, so those cannot tell that
+# they are equally long.
 TWO_STREAMS = """
 param N = 3;
 fabric { }
@@ -17,8 +18,13 @@ host b { }
 qp q: a <-> b;
 stream asked: N;
 stream answered: N;
-service client on a { for (i in 1..N) { send(q, 0); poll(q); recv(q); deliver(answered, i); } }
-service server on b { var n: 0..N; loop { recv(q); n += 1; deliver(asked, n); send(q, 0); poll(q); } }
+service client on a {
+  for (i in 1..N) { send(q, 0); poll(q); recv(q); deliver(answered, i); var slot: mod 31 = i; }
+}
+service server on b {
+  var n: 0..N;
+  loop { recv(q); n += 1; deliver(asked, n); send(q, 0); poll(q); var slot: mod 37 = n; }
+}
 """
 
 
@@ -28,9 +34,9 @@ def two_streams(tmp_path):
     return tmp_path / "two.ring", "-DN=any"
 
 
-def check(*arguments, switch="1", binary=BINARY):
+def check(*arguments, binary=BINARY):
     done = subprocess.run([binary, "check", *arguments, "--workers=1"], capture_output=True, text=True,
-                          timeout=LIMIT_S, env={**environment(), "RINGCHECK_INDUCTION": switch})
+                          timeout=LIMIT_S, env=environment())
     return json.loads(done.stdout) if "--json" in arguments else " ".join(done.stdout.split())
 
 
@@ -47,8 +53,13 @@ def test_a_ring_of_real_size_is_safe_for_every_length():
     assert result["done_reached"] and result["coverage"]["fault_fired"] and result["caveats"] == []
 
 
+def test_a_table_says_by_induction_in_place_of_a_count():
+    table = check(*REAL, "-DMESSAGES=any", "-Dfabric.stores=8,16")
+    assert table.count("by induction") == 2 and " 0 states" not in table
+
+
 def test_a_long_job_of_one_length_names_its_method():
-    text = check(*REAL, "-DMESSAGES=100000", "--max-states=200000000")
+    text = check(*REAL, "-DMESSAGES=100000", "--max-states=2000000000")
     assert text.startswith("safe: ") and "Searched: by induction, in " in text
 
 
@@ -62,8 +73,8 @@ def test_a_small_job_makes_no_attempt():
     assert (result["verdict"], result["method"], result.get("induction")) == ("safe", "forms", None)
 
 
-def test_it_is_tried_once_the_forms_have_failed_and_only_if_it_is_switched_on(two_streams):
-    assert check(*two_streams, "--json", switch="").items() >= {"cause": "no_proof"}.items()
+def test_it_is_tried_once_the_forms_have_failed_unless_it_is_switched_off(two_streams):
+    assert check(*two_streams, "--json", "--no-induction").items() >= {"cause": "no_proof"}.items()
     assert check(*two_streams).startswith("safe for every N: ")
 
 
@@ -73,7 +84,15 @@ def test_the_result_says_why_there_was_no_proof(two_streams):
     assert "There is no proof by induction: induction has no rule for `notice = early`." in text
 
 
-def test_a_missing_prover_is_named(two_streams, tmp_path):
-    result = check(*two_streams, "--json", binary=shutil.copy(BINARY, tmp_path))
-    assert result["verdict"] == "incomplete"
-    assert "ringcheck-prover could not start: No such file" in result["reason"]
+def test_the_program_needs_no_other_beside_it(two_streams, tmp_path):
+    assert check(*two_streams, "--json", binary=shutil.copy(BINARY, tmp_path))["method"] == "induction"
+
+
+def test_a_manifest_can_switch_it_off(two_streams, tmp_path):
+    job = {"file": "two.ring", "params": {"N": "any"}}
+    for induction, verdict in (True, "safe"), (False, "incomplete"):
+        manifest = {"induction": induction, "jobs": [{**job, "expect": verdict}]}
+        (tmp_path / "night.json").write_text(json.dumps(manifest))
+        done = subprocess.run([BINARY, "check", tmp_path / "night.json"], capture_output=True, text=True,
+                              timeout=LIMIT_S, env=environment())
+        assert done.returncode == 0, done.stdout + done.stderr

@@ -49,7 +49,8 @@ def test_a_page_has_all_that_the_proofs_rest_on(sign_off, cluster, browser, tmp_
     assert "asked for SLOTS=3; proved for SLOTS=2 and 3" in text and "its acknowledgement was lost" in text
     [calm] = run_json("check", source, "-Dfabric.loss=0", status=0)
     assert calm["caveats"]
-    assert all(line in text for line in [calm["build"], *calm["caveats"], *calm["assumptions"]])
+    lines = calm["build"], *calm["caveats"], *calm["assumptions"]
+    assert "`" not in text and all(line.replace("`", "") in text for line in lines)
     assert "No job expects a violation" in read(browser, tmp_path / "pages/lanes.html")[1]
 
     run("report", tmp_path / "m.json", "--signoff", tmp_path / "again", cluster, status=0)

@@ -47,11 +47,11 @@ def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
 
 
 @pytest.mark.parametrize("limit, words", [("--max-states=20000", "search for fair cycles"),
-                                          ("--max-time=3s", "cycles is undecided: it reached its time limit"),
+                                          ("--max-time=2s", "cycles is undecided: it reached its time limit"),
                                           ("--memory=256M", "search for fair cycles")])
 def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
     (tmp_path / "a.ring").write_text(MANY_WRITES)
-    result = check(tmp_path / "a.ring", limit, status=3)
+    result = check(tmp_path / "a.ring", limit, "--disk=0", status=3)
     assert words in result["reason"] and not result.get("profile")
     if limit.startswith("--memory"):
         assert (result["cause"], result["states"] > 0) == ("no_room", True)

@@ -62,6 +62,14 @@ def test_a_good_run_passes_no_violation(tmp_path):
     assert {events_of(tmp_path / "a.ring", "--seed", seed)[0]["notice"] for seed in range(1, 5)} == {9}
 
 
+def test_a_choice_that_was_only_counted_reaches_no_cover(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host h { } qp q: h <-> h;
+        process p on h { var v: 0..9 = any(0, 9); if (v == 3) { cover("three"); } }""")
+    for seed in range(1, 9):
+        shown = run("witness", tmp_path / "a.ring", "--cover", "three", "--seed", seed, status=0)
+        assert "picks any value: 3" in shown.stdout
+
+
 def test_it_works_at_real_sizes_and_repeats_itself(tmp_path):
     real = [REPLAY, "-DSLOTS=128", "-DWINDOW=128", "-DMESSAGES=400", "-DFAULTS=2"]
     events = events_of(*real)

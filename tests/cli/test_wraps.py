@@ -119,3 +119,19 @@ def test_a_violation_of_another_length_is_not_the_jobs(tmp_path):
     (tmp_path / "a.ring").write_text(LONG % "assert(MESSAGES != 1);")
     done = run("check", tmp_path / "a.ring", "--max-time=4s", "--workers=1", status=3)
     assert done.stdout.startswith("incomplete: ") and "Random runs found" not in done.stderr
+
+
+def test_a_proof_for_every_length_that_outgrows_its_share_leaves_the_job_its_own_limit(tmp_path):
+    (tmp_path / "a.ring").write_text("""param MESSAGES = 30000000; fabric { unplaced = 8; }
+        host tx { mem head: 0..MESSAGES; } host rx { } qp link: tx <-> rx; stream messages: MESSAGES;
+        process sender on tx {
+          var dice: mod 50021;
+          for (n in 0..MESSAGES - 1) {
+            await (n - head < 5); dice += 1; assert(dice * dice != 2); send(link, n + 1); poll(link);
+          }
+        }
+        service receiver on rx {
+          loop { var n: 0..MESSAGES = recv(link); deliver(messages, n); write(link, tx.head, n); poll(link); }
+        }""")
+    [result] = run_json("check", tmp_path / "a.ring", "--max-states=2000000", "--workers=1", status=3)
+    assert result["states"] > 2_000_000

@@ -1,4 +1,7 @@
-"""A cluster that `ringcheck up` starts, with the means to call it and to harm it."""
+"""A cluster that `ringcheck up` starts, with the means to call it and to harm it.
+
+Linux may share the processors out by session. So a node that a test starts gets one of its own, as from `up`.
+"""
 import contextlib
 import http.client
 import http.server
@@ -120,13 +123,14 @@ class LocalCluster:
         os.kill(pid, signal.SIGTERM)
         eventually(lambda: not is_alive(pid))
 
-    def start_coordinator(self, index, *arguments, log_path=None):
+    def start_coordinator(self, index, *arguments, log_path=None, own_session=True):
         """Starts one coordinator, as `up` would, and returns once it listens."""
         listing = json.loads(self.file.read_text())
         node = listing["nodes"][index]
         with open(log_path or self.dir / "logs" / f"{node['name']}.log", "a") as log:
             flags = ["--cluster", self.file, "--dir", node["dir"], "--index", str(index), *arguments]
-            self.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags], stdout=log, stderr=log))
+            self.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags], stdout=log, stderr=log,
+                                                  start_new_session=own_session))
         node["pid"] = self.children[-1].pid
         self.write_listing(listing)
         eventually(lambda: self.api(index, "/api/v1/cluster")[0] == 200)

@@ -16,6 +16,7 @@ from first_release import unpack_sources
 from later_releases import COMMITS, write_manifest
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
 from old_store import standings
+from worker_support import await_line, start_worker, workers
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
@@ -194,6 +195,28 @@ def check_nights_and_tokens(cluster, users):
           f"and {len(users.tokens)} tokens compared")
 
 
+def start_doubted_worker(cluster, program):
+    return start_worker(cluster, program, "--dir", cluster.dir / "doubted", "--name", "doubted", "--memory",
+                        "256M")
+
+
+def revoke_a_worker(cluster):
+    """It is down by then, so only the store can keep it out. Gives the list of revoked workers."""
+    worker = start_doubted_worker(cluster, OLD)
+    eventually(lambda: "doubted" in workers(cluster))
+    worker.kill()
+    worker.wait()
+    assert cluster.run("revoke", "doubted").returncode == 0
+    return eventually(lambda: cluster.call(0, "/workers")["revoked"])
+
+
+def check_revoked_worker(cluster, revoked):
+    assert all(cluster.call(index, "/workers")["revoked"] == revoked for index in COORDINATORS)
+    worker = start_doubted_worker(cluster, RINGCHECK)
+    await_line(worker, "it is revoked")
+    worker.kill()
+
+
 @pytest.mark.parametrize("plan", PLANS)
 def test_rolling_upgrade(tmp_path_factory, plan):
     cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), PORT)
@@ -201,8 +224,9 @@ def test_rolling_upgrade(tmp_path_factory, plan):
     unpack_sources(users.sources, COMMITS["0.4.0"])
     cluster.program = OLD
     cluster.up("--workers", WORKERS, "--worker-memory", "1G")
-    cluster.program = RINGCHECK
     try:
+        revoked = revoke_a_worker(cluster)
+        cluster.program = RINGCHECK
         with ThreadPoolExecutor() as pool:
             tasks = [pool.submit(users.submit, program) for program in [OLD, RINGCHECK] * 2]
             tasks += [pool.submit(users.watch), pool.submit(users.run_nights)]
@@ -214,5 +238,6 @@ def test_rolling_upgrade(tmp_path_factory, plan):
             task.result()
         check_jobs(cluster, users)
         check_nights_and_tokens(cluster, users)
+        check_revoked_worker(cluster, revoked)
     finally:
         cluster.down()

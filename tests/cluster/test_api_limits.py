@@ -323,7 +323,7 @@ def is_at_work(helper):
 def test_a_helper_at_work_dies_with_its_coordinator(start_cluster):
     cluster = start_cluster(0, port_offset=20)
     cluster.stop(0)
-    cluster.start_coordinator(0)  # In this session.
+    cluster.start_coordinator(0, own_session=False)
     cluster.await_ready(*COORDINATORS)
     (etcd,) = cluster.etcd_pids(0)
     connection = begin(cluster, cluster.admin_token(), "/jobs", {"jobs": [slow_job()] * 500})

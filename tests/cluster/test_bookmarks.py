@@ -85,12 +85,17 @@ def test_old_disks_wait_for_a_restore_which_ends_the_witnesses_hold(start_cluste
     assert_everyone_has(cluster, kept)
 
 
-def test_a_worker_of_another_build_is_a_witness_too(start_cluster, tmp_path):
-    cluster = start_cluster(1)
+def another_build(cluster, tmp_path):
     other = tmp_path / "other-build"
     build = cluster.call(0, "/cluster")["build"][-16:].encode()
     other.write_bytes(Path(RINGCHECK).read_bytes().replace(build, b"f" * 16))
     other.chmod(0o755)
+    return other
+
+
+def test_a_worker_of_another_build_is_a_witness_too(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    other = another_build(cluster, tmp_path)
     back_up_all(cluster, tmp_path)
     cluster.call(0, "/revoke", {"user": "ada"})
     await_workers_bookmark(cluster)

@@ -117,7 +117,7 @@ def test_a_flipped_bit_in_the_database(shared, aim, last):
     cluster = shared.cluster
     for _ in range(3):
         shared.add_history(last, 0)
-    time.sleep(0.3)  # etcd writes its database every 0.1 s.
+    await_writes(cluster, 1)
     cluster.kill(1)
     offsets, bit = AIMS[aim](database(cluster, 1).read_bytes())
     assert offsets
@@ -133,7 +133,7 @@ def test_an_entry_under_a_false_key_loses_no_job(start_cluster, false_number):
     witness = Witness(start_cluster(0, port_offset=20))
     for _ in range(5):
         witness.add_history("submission", 1)
-    time.sleep(0.3)
+    await_writes(witness.cluster, 1)
     witness.cluster.kill(1)
     path = database(witness.cluster, 1)
     assert newest_key(path.read_bytes()) == b"log/%012d" % 6
@@ -158,8 +158,10 @@ def test_a_damaged_member_and_a_sound_one_give_no_wrong_answer_without_the_third
 def test_a_damaged_text_that_nobody_asks_for_is_found_and_repaired(start_cluster):
     cluster = start_cluster(0, port_offset=20)
     victim = (cluster.await_ready() + 1) % 3
-    cluster.call(0, "/cancel", {"jobs": [cluster.submit(0, litmus_job())[0]["job"]]})
-    time.sleep(0.3)
+    jobs = [cluster.submit(0, litmus_job())[0]["job"]]
+    cluster.call(0, "/cancel", {"jobs": jobs})
+    cluster.call(0, "/wait", {"jobs": jobs, "timeout_s": 60})
+    await_writes(cluster, victim)
     flip(database(cluster, victim), every_copy(database(cluster, victim).read_bytes(), b"blob/", 80), 0)
     log = cluster.dir / "logs" / f"coordinator-{victim}.log"
     eventually(lambda: re.search("blob/.* is saved again", log.read_text()))
@@ -213,13 +215,17 @@ def etcd_of(cluster, index):
         yield post
 
 
+def await_writes(cluster, index):
+    """Until that member has applied all that was saved, and its database holds it."""
+    with etcd_of(cluster, index) as post:
+        eventually(lambda: post("kv/range") == post("maintenance/hash") == 200)
+
+
 def test_a_damaged_entry_that_all_have_read_is_found_and_repaired(start_cluster):
     witness = Witness(start_cluster(0, port_offset=20))
     for _ in range(3):
         witness.add_history("submission", 0)
-    # A commit that is under way would write a sound copy of the page. These two wait for all that is due.
-    with etcd_of(witness.cluster, 1) as post:
-        assert post("kv/range") == post("maintenance/hash") == 200
+    await_writes(witness.cluster, 1)  # A commit that is under way would write a sound copy of the page.
     damage_value(witness.cluster, b"log/%012d" % 3, 1)
     eventually(lambda: re.search("log/0+3 .* is saved again", log_of(witness.cluster, 1)))
 

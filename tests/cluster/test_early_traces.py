@@ -23,7 +23,9 @@ def cluster(start_shared_cluster):
 
 def test_a_limit_gives_the_violation_of_check_on_any_group(cluster, tmp_path):
     limited = [*DEEP, "--max-states", 300_000]
-    assert cluster.run("check", *limited, "--workers", 1, "--trace-out", tmp_path / "check").returncode == 1
+    # It takes a minute of the processor, and has taken 200 s beside the other tests.
+    done = cluster.run("check", *limited, "--workers", 1, "--trace-out", tmp_path / "check", timeout_s=900)
+    assert done.returncode == 1
     for workers in 1, 3:
         [job] = cluster.jobs("submit", *limited, "--workers", workers, "--no-reuse", "--wait")
         assert (job["verdict"], job["violation"]["minimal"]) == ("violation", False)

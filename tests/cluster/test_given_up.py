@@ -1,4 +1,5 @@
 """A disk that cannot be used, but holds jobs that no other does, is named to the operator and kept."""
+import random
 import re
 import shutil
 
@@ -10,9 +11,12 @@ from test_forks import await_words, put_back, serve_on_old_disks, set_later_disk
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
 from test_lost_entries import key_of
-from test_operator import await_restore, folder, put_in, start
+from test_operator import await_restore, folder, put_in, serves_unless, start
+from worker_support import workers
 
 PORT = 24400
+# In etcd's log, reads name keys too, at any time. Only a write has a zstd frame behind its key.
+WRITTEN = rb"(?:/0000)?\x12(?s:..?)\x28\xb5\x2f\xfd"
 
 
 def given_up(cluster, index):
@@ -78,26 +82,45 @@ def test_a_disk_from_before_a_restore_is_kept_and_can_be_restored(start_cluster,
     assert_everyone_has(cluster, job)
 
 
-def test_old_disks_that_gave_way_to_a_wrecked_one_can_be_put_back(start_cluster, tmp_path):
+def test_old_disks_that_gave_way_to_a_wrecked_one_give_back_what_it_lacks(start_cluster, tmp_path):
     """Only a start of etcd shows this damage. The log begins at a snapshot, so it cannot mend that."""
     cluster = start_cluster(0)
     restore_from_a_rebuilt_disk(cluster)
     shutil.rmtree(folder(cluster, 1) / "etcd.given-up")
-    first = save_job(cluster, *COORDINATORS)
-    set_later_disks_aside(cluster, tmp_path)
+    save_job(cluster, *COORDINATORS)
+    earlier = cluster.call(0, "/jobs")["jobs"]
+    later = set_later_disks_aside(cluster, tmp_path)
     put_back(cluster, tmp_path, 1)
-    wreck_the_database(folder(cluster, 1) / "etcd")
+    database(cluster, 1).write_bytes(b"\xff" * database(cluster, 1).stat().st_size)
     start(cluster, *COORDINATORS)
     obey(cluster, refusal(cluster, 1, f"restore --dir {folder(cluster, 1)}"))
-    assert "etcd.damaged" in refusal(cluster, 1, "all three disks are damaged or empty")
+    await_restore(cluster)
+    for job in *earlier, later:
+        assert_everyone_has(cluster, job)
+    assert len(given_up(cluster, 1)) == 1
+
+
+def test_a_store_that_gave_way_can_be_put_back_by_hand_once_all_three_are_lost(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    first = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, first)
+    later = set_later_disks_aside(cluster, tmp_path)
+    put_back(cluster, tmp_path, 0, 1)
+    start(cluster, *COORDINATORS)
+    assert serves_unless(cluster, 0, "ringcheck restore")
+    assert_everyone_has(cluster, later)
     cluster.kill(*COORDINATORS)
-    shutil.rmtree(folder(cluster, 2) / "etcd", ignore_errors=True)
+    for index in COORDINATORS:
+        shutil.rmtree(folder(cluster, index) / "etcd" / "member")
+    start(cluster, *COORDINATORS)
+    refusal(cluster, 0, "is in etcd.damaged, and can be renamed to etcd")
+    cluster.kill(*COORDINATORS)
+    shutil.rmtree(folder(cluster, 2) / "etcd")
     (folder(cluster, 2) / "etcd.damaged").rename(folder(cluster, 2) / "etcd")
     start(cluster, *COORDINATORS)
-    obey(cluster, refusal(cluster, 1, "Coordinator 1 has saved"))
+    obey(cluster, refusal(cluster, 0, f"restore --dir {folder(cluster, 2)}"))
     await_restore(cluster)
     assert_everyone_has(cluster, first)
-    assert len(given_up(cluster, 1)) == 1
 
 
 @pytest.mark.parametrize("is_damaged", [True, False])
@@ -221,6 +244,41 @@ def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wreck
     assert_everyone_has(cluster, job)
 
 
+def test_so_it_is_if_its_log_is_damaged_too(start_cluster):
+    cluster = start_cluster(0)
+    job = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+    keep_only_disk_1(cluster)
+    wreck_the_database(folder(cluster, 1) / "etcd")
+    blank_the_logs_first_sector(folder(cluster, 1) / "etcd")
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+
+
+def test_so_is_a_wrecked_database_with_nothing_else_once_the_operator_has_been_told(start_cluster):
+    """It has enough texts for a tree of three levels."""
+    cluster = start_cluster(1)
+    assert cluster.run("drain", "worker-0").returncode == 0
+    notes = [random.Random(seed).randbytes(12000).hex() for seed in range(200)]
+    jobs = cluster.submit(0, *(litmus_job(note=note) for note in notes))
+    save_in_the_database(cluster, 1)
+    keep_only_disk_1(cluster)
+    data = folder(cluster, 1) / "etcd"
+    overwrite(database(cluster, 1), 0, bytes(8192))
+    lose_the_log(data)
+    (data / "high-water").unlink()
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "no telling how many of its last jobs are gone"))
+    await_restore(cluster)
+    cluster.kill(*COORDINATORS)
+    cluster.up()
+    for index, (job, note) in enumerate(zip(jobs, notes)):
+        assert note in str(cluster.call(index % 3, f"/jobs/{job['job']}/variant"))
+    eventually(lambda: workers(cluster)["worker-0"]["state"] == "drained")
+
+
 def test_a_bare_store_is_refused_under_another_index(start_cluster):
     cluster = start_cluster(0)
     save_in_the_database(cluster, 1)
@@ -247,8 +305,7 @@ class LateJobs:
         for index in running:
             self.cluster.call(index, f"/jobs/{self.jobs[note]['job']}")
         entries = self.log(running[0]).read_bytes()
-        text = re.findall(rb"blob/\w+", entries)[-1]
-        return text, re.search(rb"log/\d+", entries[entries.rindex(text):])[0]
+        return [re.findall(key + WRITTEN, entries)[-1] for key in (rb"(blob/\w+)", rb"(log/\d+)")]
 
     def log(self, index):
         (log,) = folder(self.cluster, index).glob("etcd/member/wal/*.wal")
@@ -263,8 +320,7 @@ class LateJobs:
                 put_in(self.cluster, index)
 
     def damage(self, index, key):
-        """Reads name that key too, but only its write has a zstd frame behind it."""
-        write = re.search(key + rb"(/0000)?\x12..?\x28\xb5\x2f\xfd", self.log(index).read_bytes(), re.DOTALL)
+        write = re.search(key + WRITTEN, self.log(index).read_bytes())
         overwrite(self.log(index), write.start(), b"x")
 
     def refusal(self):
@@ -279,7 +335,7 @@ class LateJobs:
             assert note in str(self.cluster.call(1, f"/jobs/{job['job']}/variant"))
 
 
-def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job(start_cluster, tmp_path):
+def test_of_two_damaged_logs_the_one_that_still_has_the_last_job_gives_it(start_cluster, tmp_path):
     cluster = start_cluster(0)
     late = LateJobs(cluster, tmp_path, (0, 2))
     text, _ = late.submit("a new text", *COORDINATORS)
@@ -289,8 +345,7 @@ def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_j
     late.stop(0, 1)
     late.damage(0, text)
     blank_the_logs_first_sector(folder(cluster, 2) / "etcd")
-    message = late.refusal()
-    assert [index for index in COORDINATORS if f"restore --dir {folder(cluster, index)}" in message] == [2]
+    late.assert_a_restore_keeps_them()
 
 
 def test_a_restore_takes_each_late_job_from_a_log_in_which_it_is_sound(start_cluster, tmp_path):
@@ -330,6 +385,79 @@ def test_nor_does_it_if_the_entries_that_it_lacks_are_sound_only_by_turns(start_
         for key in text, *entries[index - 1:4:2]:
             late.damage(index, key)
     late.assert_a_restore_keeps_them()
+
+
+def test_an_entry_that_is_damaged_in_every_log_costs_no_job_beside_it(start_cluster, tmp_path):
+    """Only the disk that lagged has the two before it."""
+    cluster = start_cluster(0)
+    late = LateJobs(cluster, tmp_path, COORDINATORS)
+    early = [late.submit(f"early text {number}", *COORDINATORS)[1] for number in range(2)]
+    cluster.kill(0)
+    cluster.await_ready(1, 2)
+    _, lost = late.submit("lost text", 1, 2)
+    late.submit("late text", 1, 2)
+    late.stop(1, 2)
+    blank_the_logs_first_sector(folder(cluster, 0) / "etcd")
+    last_early = int(early[-1][4:])
+    for index in 1, 2:
+        for key in {*early, key_of(last_early + 1), lost}:
+            late.damage(index, key)
+    del late.jobs["lost text"]
+    late.assert_a_restore_keeps_them()
+
+
+def test_an_entry_is_kept_if_only_an_unproven_one_on_another_disk_names_it(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    late = LateJobs(cluster, tmp_path, COORDINATORS)
+    cluster.kill(0)
+    cluster.await_ready(1, 2)
+    before, named, unproven, lost, _ = (late.submit(f"text {number}", 1, 2)[1] for number in range(5))
+    late.stop(1, 2)
+    blank_the_logs_first_sector(folder(cluster, 0) / "etcd")
+    for index, keys in (1, (before, unproven, lost)), (2, (named, lost)):
+        for key in keys:
+            late.damage(index, key)
+    late.jobs = {note: late.jobs[note] for note in ("text 0", "text 1", "text 4")}
+    late.assert_a_restore_keeps_them()
+
+
+@pytest.mark.parametrize("wrecked", [(), (0,), (0, 1)])
+def test_a_damaged_disk_that_went_further_is_restored_before_one_that_seems_sound(start_cluster, tmp_path,
+                                                                                  wrecked):
+    cluster = start_cluster(0)
+    late = LateJobs(cluster, tmp_path, COORDINATORS)
+    cluster.kill(0)
+    cluster.await_ready(1, 2)
+    for number in range(2):
+        late.submit(f"late text {number}", 1, 2)
+    late.stop(1, 2)
+    for index in wrecked:
+        wreck_the_database(folder(cluster, index) / "etcd")
+    for index in 1, 2:
+        blank_the_logs_first_sector(folder(cluster, index) / "etcd")
+    late.assert_a_restore_keeps_them()
+
+
+def test_so_is_one_that_has_lost_the_ids_of_the_members(start_cluster):
+    cluster = start_cluster(0)
+    save_job(cluster, *COORDINATORS)
+    cluster.kill(2)
+    cluster.await_ready(0, 1)
+    job = save_job(cluster, 0, 1)
+    cluster.kill(0, 1)
+    put_in(cluster, 1)
+    data = folder(cluster, 0) / "etcd"
+    for path in database(cluster, 0), *data.glob("member/wal/*.wal"):
+        for member in re.finditer(rb'{"id":', path.read_bytes()):
+            overwrite(path, member.start(), b"x")
+    blank_the_logs_first_sector(data)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, f"restore --dir {folder(cluster, 0)}"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+    cluster.kill(*COORDINATORS)
+    cluster.up()
+    assert_everyone_has(cluster, job)
 
 
 def keep_only_disk_1(cluster):

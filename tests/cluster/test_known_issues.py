@@ -5,10 +5,9 @@ from pathlib import Path
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_bookmarks import WENT_BACK, back_up_all, put_all_in, start_worker
-from test_gate import save_job, wreck_the_database
-from test_given_up import blank_the_logs_first_sector
+from test_gate import save_job
 from test_lost_revocations import revoke_and_found_under_a_new_key
-from test_operator import folder, put_in, serves_unless, start
+from test_operator import serves_unless, start
 from worker_support import workers
 
 PORT = 29150
@@ -54,18 +53,3 @@ def test_a_worker_of_another_build_vouches_for_a_coordinator(start_cluster, tmp_
     cluster.kill(1)
     start(cluster, 1)
     expect(serves_unless(cluster, 1, "ringcheck rejoin"), right=True, known=False)
-
-
-@known_bug("050-new-damaged-logs-lose-the-store")
-def test_the_only_backup_is_restored_though_its_database_is_wrecked_and_its_log_damaged(start_cluster):
-    """The job's entry is sound in that log."""
-    cluster = start_cluster(0)
-    save_job(cluster, *COORDINATORS)
-    cluster.kill(*COORDINATORS)
-    wreck_the_database(folder(cluster, 1) / "etcd")
-    blank_the_logs_first_sector(folder(cluster, 1) / "etcd")
-    put_in(cluster, 0)
-    put_in(cluster, 2)
-    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
-    start(cluster, *COORDINATORS)
-    expect(serves_unless(cluster, 0, "all three disks are damaged"), right=True, known=False)

@@ -1,4 +1,4 @@
-"""Proofs that go by stretches, on real workers."""
+"""Long proofs, on real workers."""
 import pytest
 from local_cluster import ROOT, eventually, of_fixed_length
 from worker_support import workers
@@ -26,9 +26,11 @@ def start_on_all_workers(cluster, proof):
     job = cluster.jobs("submit", *proof, "--no-reuse")[0]["job"]
 
     def has_spread():
+        # The random runs before the proof have no depth either, and on a slow machine they spread too.
+        is_in_proof = "to try a proof" in (cluster.call(0, f"/jobs/{job}")["purpose"] or "")
         progress = cluster.call(0, f"/jobs/{job}/progress")
         assert progress["state"] != "finished"
-        return (progress["workers"], progress["depth"], progress["levels"]) == (3, None, [])
+        return is_in_proof and (progress["workers"], progress["depth"], progress["levels"]) == (3, None, [])
 
     eventually(has_spread)
     return job
@@ -43,7 +45,8 @@ def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, proof, c
 
 
 def test_one_that_is_cancelled_says_that_it_was_in_a_proof(cluster, tmp_path):
-    job = start_on_all_workers(cluster, [of_fixed_length(RING[0], tmp_path), *RING[1:], "-DMESSAGES=1000000"])
+    ring = of_fixed_length(RING[0], tmp_path), *RING[1:], "-DMESSAGES=1000000"
+    job = start_on_all_workers(cluster, [*ring, "--no-induction"])
     cluster.run("cancel", job)
     [result] = cluster.jobs("wait", job)
     assert (result["verdict"], result["method"]) == ("incomplete", "proof")

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually
-from test_bookmarks import await_workers_bookmark, back_up_all, bookmark_of, start_worker
+from test_bookmarks import another_build, await_workers_bookmark, back_up_all, bookmark_of, start_worker
 from test_founding import found, lose_all_disks
 from test_lost_entries import await_databases, lose
 from test_operator import folder, put_in, start
@@ -28,7 +28,7 @@ def assert_still_void(cluster, first):
     assert job(cluster, first["job"])["voided_by"] == "worker-0"
 
 
-@pytest.mark.parametrize("witness", ["the command", "the worker", "another disk", "nobody"])
+@pytest.mark.parametrize("witness", ["the command", "the worker", "another build", "another disk", "nobody"])
 def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(start_cluster, tmp_path, witness):
     cluster = start_cluster(1)
     first = finished(cluster, *cluster.submit(0, ring_job(1)))
@@ -54,6 +54,11 @@ def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(star
         assert cluster.jobs("status", first["job"])[0]["verdict"] is None
     elif witness == "the worker":
         cluster.children.append(start_worker(cluster))
+    elif witness == "another build":
+        other = another_build(cluster, tmp_path)
+        cluster.children.append(start_worker(cluster, other))
+        other.unlink()
+    if witness in ("the worker", "another build"):
         eventually(lambda: job(cluster, first["job"])["verdict"] is None)
     assert_still_void(cluster, first)
 

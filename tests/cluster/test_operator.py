@@ -243,7 +243,7 @@ def test_a_backup_of_the_word_to_restore_is_no_word(cluster, tmp_path):
 
 def test_a_restore_that_waited_voids_what_was_made_meanwhile(cluster):
     cluster.stop(0)
-    assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    subprocess.run([RINGCHECK, "restore", "--dir", folder(cluster, 0)], check=True)  # It names no cluster.
     ada = cluster.run("token", "ada").stdout.strip()
     lost = save_job(cluster, 1, 2)
     cluster.call(1, "/revoke", {"user": "ada"})
@@ -253,6 +253,47 @@ def test_a_restore_that_waited_voids_what_was_made_meanwhile(cluster):
     renew_token(cluster)  # It is made before the restore takes effect, and must work after it.
     assert [cluster.api(index, "/api/v1/jobs", token=ada)[0] for index in COORDINATORS] == [401] * 3
     assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
+
+
+def test_a_restore_beside_two_that_work_never_takes_effect(cluster):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.stop(0)
+    cluster.await_ready(1, 2)
+    assert "has no effect" in cluster.run("restore", "--dir", folder(cluster, 0)).stdout
+    cluster.kill(1, 2)
+    start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("ahead_s", [0, 3600])
+def test_a_restore_takes_effect_once_though_the_other_two_rejoin_first(cluster, ahead_s):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    word = folder(cluster, 0) / "restore"
+    time_ms, birthmark = word.read_text().split()
+    word.write_text(f"{int(time_ms) + 1000 * ahead_s} {birthmark}\n")
+    for index in 1, 2:
+        start(cluster, index)
+        assert cluster.run("rejoin", "--dir", folder(cluster, index)).returncode == 0
+    cluster.await_ready(1, 2)
+    start(cluster, 0)
+    await_restore(cluster)
+    eventually(lambda: not word.exists())
+    cluster.kill(*COORDINATORS)
+    start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+
+
+def test_a_restore_takes_effect_on_a_coordinator_that_runs_alone(cluster):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(1, 2)
+    assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    start(cluster, 1)
+    assert cluster.run("rejoin", "--dir", folder(cluster, 1)).returncode == 0
+    eventually(lambda: cluster.api(1, "/api/v1/jobs")[0] == 401)
+    renew_token(cluster)
+    assert_everyone_has(cluster, job)
 
 
 def test_a_restore_waits_for_a_store_that_is_slow_to_open(cluster, tmp_path):

@@ -185,6 +185,20 @@ def test_a_running_worker_is_revoked_with_its_former_id(start_cluster, elsewhere
     assert set(cluster.call(0, "/workers")["revoked"]["ids"]) == {first["id"], moved["id"]}
 
 
+def test_so_is_one_that_is_no_longer_registered(start_cluster, elsewhere):
+    cluster = start_cluster(0)
+    with worker_in(cluster, "w", cluster.dir / "own") as first:
+        pass
+    with worker_in(cluster, "w", shutil.move(cluster.dir / "own", elsewhere)):
+        eventually(lambda: workers(cluster)["w"]["id"] != first["id"])
+        result = finished(cluster, *cluster.submit(0, ring_job(1)))
+    later = result["searched_by"][0]["id"]
+    with worker_in(cluster, "w", cluster.dir / "another"):  # It takes that one's place in the list.
+        eventually(lambda: workers(cluster)["w"]["id"] != later)
+    assert "1 job lost a `safe`" in revoke(cluster, first["id"])
+    assert set(cluster.call(0, "/workers")["revoked"]["ids"]) == {first["id"], later}
+
+
 def test_so_is_one_that_is_away_under_each_later_id_and_no_earlier_one(start_cluster, elsewhere):
     cluster = start_cluster(0)
     places = [cluster.dir / "0", f"{elsewhere}/1", cluster.dir / "2", f"{elsewhere}/3"]

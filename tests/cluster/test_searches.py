@@ -56,6 +56,19 @@ def test_fair_goals_give_their_expected_results(cluster):
     check_expected_results(cluster, sorted(ROOT.glob("tests/starved/*.ring")))
 
 
+def test_the_search_for_fair_cycles_tells_how_far_it_is(cluster, tmp_path):
+    """The spinning watcher leaves that search billions of states, so it lasts until it is cancelled."""
+    posts = " ".join(f"write(q[{i}], rx.x[0], {{1, 1, 1, 1}}); flush(q[{i}]);" for i in range(6))
+    (tmp_path / "a.ring").write_text("""
+        fabric { } host tx { } host rx { mem x[4]: bool; } qp q[6]: tx <-> rx;
+        service watcher on tx { while (!failed(q[0])) { } }
+        service writer on tx { loop { %s for (i in 0..5) { poll(q[i]); poll(q[i]); } fair progress; } }"""
+                                     % posts)
+    job = cluster.run("submit", tmp_path / "a.ring").stdout.strip()
+    eventually(lambda: "states for a fair cycle" in (cluster.jobs("status", job)[0]["outlook"] or ""))
+    cluster.run("cancel", job)
+
+
 def test_a_job_whose_first_trace_fits_no_sequence_numbers_is_decided(cluster, tmp_path):
     (tmp_path / "a.ring").write_text("// expect: safe\n// expect with MOST=1: violation final\n" + """
         param MOST = 2; fabric { cpu = sc; }

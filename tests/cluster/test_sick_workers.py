@@ -73,7 +73,7 @@ def start_worker(cluster, name, *flags, **options):
     command = [RINGCHECK, "worker", "--cluster", cluster.file, "--port", "0", "--name", name,
                "--dir", cluster.dir / f"worker-{name}", *flags]
     with open(cluster.dir / "logs" / f"{name}.log", "w") as log:
-        cluster.children.append(subprocess.Popen(command, stderr=log, **options))
+        cluster.children.append(subprocess.Popen(command, stderr=log, start_new_session=True, **options))
     eventually(lambda: workers(cluster).get(name, {}).get("state") in ("idle", "busy"))
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from local_cluster import RINGCHECK, ROOT, eventually, of_fixed_length
 from worker_support import start_worker, workers
 
-PORT = 28100
+PORT = 28000
 STRANGER = Path(RINGCHECK).resolve().parent / "stranger"
 
 
@@ -18,7 +18,7 @@ def test_it_cannot_speak_for_a_member(start_cluster, tmp_path):
     threading.Thread(target=said.extend, args=(member.stderr,), daemon=True).start()
     eventually(lambda: len(workers(pair)) == 2)
     ring = of_fixed_length(ROOT / "examples/credit-ring.ring", tmp_path)
-    [job] = pair.jobs("submit", ring, "-DMESSAGES=100000000", "--workers", 2)
+    [job] = pair.jobs("submit", ring, "-DMESSAGES=100000000", "--workers", 2, "--no-induction")
 
     def progress():
         return pair.call(0, f"/jobs/{job['job']}/progress")

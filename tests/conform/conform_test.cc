@@ -75,5 +75,25 @@ TEST(Conform, EachRunOfLiteralStepsConformsAndNoneWithAForeignId) {
   EXPECT_EQ(bad[Answer::kConforms], 0);
 }
 
+TEST(Conform, ASearchThatLacksRoomIsNotTakenToItsEnd) {
+  const Program program = build_program({{{"a.ring", R"(
+      fabric { } host h { mem a: bool; mem b: bool; mem c: bool; } host g { } qp q: h <-> g;
+      process writer on h { a = true; b = true; c = true; flush(q, id = 1); }
+      service reader on h { await (c && b && a); }
+      service counter on g {
+        var x: 0..250; var y: 0..250;
+        loop { choose { when (x < 250) { x += 1; } when (y < 250) { y += 1; } } } })"}}});
+  conform::Logs logs(program);
+  logs.read("log", R"({"host":"h","thread":"writer","event":"post","id":2})");
+  std::vector<uint64_t> searches;
+  const Answer answer = conform::hold_against(program, logs, [&](uint64_t states, uint64_t) {
+    if (searches.empty() || states < searches.back()) searches.push_back(0);
+    searches.back() = states;
+    return true;
+  });
+  EXPECT_EQ(answer.kind, Answer::kDiffers);
+  EXPECT_THAT(searches, testing::ElementsAre(testing::Lt(101'000), 251 * 251));
+}
+
 }  // namespace
 }  // namespace ringcheck

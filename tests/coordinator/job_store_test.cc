@@ -37,7 +37,7 @@ struct Replica {
       : folder(root / std::to_string(index), index),
         process("etcd", folder, index),
         replicas(index, etcd, high_water,
-                 {links.runs, links.call, [this] { return !kept.replaced().empty(); },
+                 {links.runs, links.call, [this] { return kept.has_replaced(); },
                   std::bind_front(&KeptDatabases::visit_database, &kept)}) {
     for (const int peer : {(index + 1) % 3, (index + 2) % 3}) {
       const std::string name = Folder::member_socket(peer);
@@ -573,6 +573,47 @@ TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {
     Scrubber(own.folder, own.kept, own.replicas, gaps, own.log, own.store.blobs()).step();
   }
   EXPECT_TRUE(is_mended());
+}
+
+// The first member has long been ready, and the third starts. Each gets a database while its scrubber rests.
+TEST_F(Store, AMemberIsCheckingFromItsFirstReadOfANewDatabaseUntilTheScrubberHasReadIt) {
+  for (const int index : {0, 2}) {
+    Replica& own = *replicas_.at(index);
+    const Gaps gaps(own.replicas, own.kept, {});
+    Scrubber scrubber(own.folder, own.kept, own.replicas, gaps, own.log, own.store.blobs());
+    const auto is_checking = [&] {
+      own.log.sync();
+      return own.log.checking();
+    };
+    scrubber.step();
+    if (index == 0) {
+      EXPECT_FALSE(is_checking());
+    }
+    fs::create_directory(own.folder.path() / "etcd.kept");
+    std::ofstream(own.folder.path() / "etcd.kept/00000000") << "the database before";
+    if (index == 2) own.log.start();
+    EXPECT_TRUE(is_checking());
+    while (own.kept.has_replaced()) scrubber.step();
+    EXPECT_FALSE(is_checking());
+  }
+}
+
+// What is found from the front may be of a history that was given up.
+TEST_F(Store, AGapIsFilledFromTheFrontOnlyOnceNoDiskHasItsLastEntry) {
+  submit("first");
+  Replica& own = *replicas_[0];
+  const uint64_t last = own.log.length() + 3;
+  for (const int holder : {2, -1}) {
+    bool is_from_the_front = false;
+    const Gaps gaps(own.replicas, own.kept, [&](int member, const nlohmann::json& request, Duration) {
+      is_from_the_front |= request.contains("after");
+      if (!request.contains("first")) return nlohmann::json(is_from_the_front || member == holder);
+      const std::map<uint64_t, uint64_t> ids = {{last, 99}};
+      return nlohmann::json{{"vouched", last}, {"is_sound", false}, {"is_damaged", false}, {"ids", ids}};
+    });
+    EXPECT_TRUE(gaps.narrow(own.log));
+    EXPECT_EQ(is_from_the_front, holder == -1);
+  }
 }
 
 TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCounts) {

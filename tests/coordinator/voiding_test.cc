@@ -53,6 +53,15 @@ TEST_F(Voiding, OnlyItsSafesAreVoidAndNoneIsReused) {
   EXPECT_EQ(index.queue().jobs, 0);
 }
 
+TEST_F(Voiding, RevokingAnIdVoidsWhatItsWorkerSearchedUnderLaterOnesBeforeOrAfterwards) {
+  end(add("a"), "safe", {{"moved", "3"}});  // As 0.6.0 saved it.
+  end(add("b"), "safe", {{"moved", "3", {"0", bad.id}}});
+  end(add("c"), "safe", {{"earlier", "0"}});
+  revoke({.ids = {bad.id}});
+  end(add("d"), "safe", {{"late", "4", {bad.id}}});
+  EXPECT_THAT(index.unfinished(), ElementsAre(1, 2, 4));
+}
+
 TEST_F(Voiding, TheNewestSearchIsReusedButNoSafeBesideAViolation) {
   end(add("a"), "safe", {good});
   end(add("a"), "safe", {good});

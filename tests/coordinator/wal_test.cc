@@ -9,7 +9,9 @@
 
 #include "coordinator/common/small_file.h"
 #include "coordinator/etcd/high_water.h"
-#include "coordinator/gate/wal_salvage.h"
+#include "coordinator/etcd/wal_salvage.h"
+#include "coordinator/store/remains.h"
+#include "coordinator/store/replicas.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -54,7 +56,7 @@ class Wal : public testing::Test {
     for (size_t i = 0; i < files_.size(); ++i) {
       std::ofstream(folder_ / "member" / "wal" / (std::to_string(i) + ".wal")) << files_[i];
     }
-    return read_wal(folder_).log.disk;
+    return read_wal(folder_).disk;
   }
 
   const fs::path folder_ = fs::temp_directory_path() / ("ringcheck-wal-" + std::to_string(getpid()));
@@ -63,7 +65,7 @@ class Wal : public testing::Test {
 };
 
 TEST_F(Wal, IsEmptyWithoutEntries) {
-  EXPECT_TRUE(read_wal(folder_).log.disk.empty());
+  EXPECT_TRUE(read_wal(folder_).disk.empty());
   EXPECT_TRUE(read().empty());
 }
 
@@ -87,7 +89,13 @@ TEST_F(Wal, CountsASnapshotOnlyOnceItIsCommitted) {
 
 TEST_F(Wal, IsSalvagedAcrossDamageUnlessThatMayHideANewLeadersEntry) {
   const auto commit = [&](uint64_t index) { record(3, number_field(1, 2) + number_field(3, index)); };
-  const auto salvaged = [&] { return read().damaged ? salvage_entries_after(7, folder_).size() : 0; };
+  const auto salvaged = [&] {
+    EXPECT_TRUE(read().damaged);
+    std::string marks;
+    visit_committed_requests(folder_,
+                             [&](std::string_view, bool after_gap) { marks += after_gap ? "|x" : "x"; });
+    return marks;
+  };
   const auto damaged_entry = [&](uint64_t term, uint64_t index) {
     entry(term, index);
     files_[0][files_[0].size() - 100] = 'y';
@@ -96,11 +104,44 @@ TEST_F(Wal, IsSalvagedAcrossDamageUnlessThatMayHideANewLeadersEntry) {
   entry(2, 8);
   commit(8);
   entry(2, 9);
-  EXPECT_EQ(salvaged(), 2);
+  EXPECT_EQ(salvaged(), "|x");
   damaged_entry(3, 9);
   commit(9);
   entry(3, 10);
-  EXPECT_EQ(salvaged(), 1);
+  EXPECT_EQ(salvaged(), "|x");
+  entry(3, 11);
+  entry(4, 11);
+  commit(11);
+  EXPECT_EQ(salvaged(), "|x|xx");
+}
+
+TEST_F(Wal, LeavesNoEntryThatMayHaveLostItsPlaceUnlessItIsTheLast) {
+  uint64_t index = 0;
+  const auto write = [&](uint64_t number, uint64_t id, uint64_t previous, bool is_damaged = false) {
+    const std::string value = encode_entry({.id = id, .previous = previous}).value();
+    record(2, number_field(2, 2) + number_field(3, ++index) +
+                  bytes_field(4, bytes_field(1, entry_key(number)) + bytes_field(2, value)));
+    if (is_damaged) files_[0][files_[0].size() - 20] ^= 1;
+    record(3, number_field(1, 2) + number_field(3, index));
+  };
+  write(1, 10, 0);
+  write(2, 20, 10);  // Only its order shows that it has won.
+  write(2, 21, 10);
+  write(3, 30, 20, true);
+  write(4, 40, 30);
+  write(5, 50, 40, true);
+  write(5, 51, 40);
+  write(6, 60, 50, true);
+  write(7, 70, 60);
+  write(8, 81, 71, true);
+  write(8, 80, 70);
+  ASSERT_TRUE(read().damaged);
+  const Remains remains(folder_, true);
+  std::vector<uint64_t> ids;
+  for (const auto& [number, entry] : remains.entries()) ids.push_back(entry.id);
+  EXPECT_EQ(ids, (std::vector<uint64_t>{10, 20, 40, 70, 80}));
+  EXPECT_EQ(remains.end(), (LogPosition{8, 80}));
+  EXPECT_EQ(Remains(folder_, false).entries().rbegin()->second.id, 70U);
 }
 
 TEST_F(Wal, DropsATornLastRecord) {
@@ -153,7 +194,7 @@ TEST_F(Wal, IsNotDamagedByALackOfDescriptors) {
   // now.
   fs::create_directories(folder_ / "other/member");
   std::ofstream(folder_ / "other/member/wal") << "no folder";
-  ASSERT_TRUE(read_wal(folder_ / "other").log.disk.damaged);
+  ASSERT_TRUE(read_wal(folder_ / "other").disk.damaged);
   ASSERT_THROW(throw_if_exhausted(EMFILE), std::system_error);
 
   rlimit limit{};
@@ -193,33 +234,6 @@ TEST_F(Wal, IsDamagedByAFlippedBitInItsOldestFile) {
   ASSERT_FALSE(read().damaged);
   files_[0][700] ^= 1;
   EXPECT_TRUE(read().damaged);
-}
-
-TEST_F(Wal, HasItsBeginningWithItsLastSnapshotAndTheFileThatFollowsIt) {
-  const auto has_beginning = [&] { return !read().damaged && read_wal(folder_).reach.has_its_beginning; };
-  entry(2, 8);
-  EXPECT_FALSE(has_beginning());
-  record(5, number_field(1, 0) + number_field(2, 0));
-  record(5, number_field(1, 8) + number_field(2, 2));
-  EXPECT_TRUE(has_beginning());
-  record(3, number_field(1, 2) + number_field(3, 8));
-  EXPECT_FALSE(has_beginning());
-  fs::create_directory(folder_ / "member/snap");
-  std::ofstream(folder_ / "member/snap/0000000000000002-0000000000000008.snap") << "sound";
-  EXPECT_TRUE(has_beginning());
-  fs::rename(folder_ / "member/wal/0.wal", folder_ / "member/wal/1-a.wal");
-  EXPECT_FALSE(read_wal(folder_).reach.has_its_beginning);
-}
-
-TEST_F(Wal, HasEveryEntryUnlessASnapshotStandsForSome) {
-  const auto has_every_entry = [&] { return !read().damaged && read_wal(folder_).reach.has_every_entry; };
-  for (const uint64_t index : {1, 2, 3, 2}) entry(2, index);
-  EXPECT_TRUE(has_every_entry());
-  record(5, number_field(1, 8) + number_field(2, 2));
-  record(3, number_field(1, 2) + number_field(3, 8));
-  EXPECT_FALSE(has_every_entry());
-  entry(2, 9);
-  EXPECT_FALSE(has_every_entry());
 }
 
 }  // namespace

@@ -114,16 +114,22 @@ const std::vector<VariantSource> kVariantSources = {
     {"--doorbells", random_doorbells, "news of a receive that can outrun it"},
     {"--failures", random_failure, "the completions and the words of failed requests"},
     {"--late-runs", random_late_run, "dead adapters that still serve, late results and orphans"},
+    {"--unheeded", random_unheeded_run, "reads that are sent again, and dead adapters that ignore a close"},
     {"--consumers", random_consumers, "deliveries that only seem due"},
     {"--gates", random_gates, "commits that only seem gated"},
     {"--heartbeats", random_heartbeats, "hangs beside steps that a proof joins or defers"},
     {"--standoffs", random_standoffs, "hangs behind time-outs that only seem heeded"},
+    {"--watchers", random_watchers, "hangs behind time-outs that only seem watched"},
+    {"--read-backs", random_read_backs, "reads and waits on device memory that has yet to drain"},
+    {"--cut-samples", random_cut_samples, "reads and flushes that an error cuts off"},
+    {"--reconnections", random_reconnections, "writes that a fresh connection can pass"},
     {"--idlers", random_idlers, "hangs in which threads go on moving"},
     {"--quitters", random_quitters, "loops that may or may not put off an `abort`"},
     {"--last-writes", random_last_writes, "ways out that depend on the order of racing writes"},
     {"--races", random_races, "readers that a proof lets run ahead"},
     {"--mark-edges", random_marked_edges, "the rarer conditions of marks"},
     {"--protocols", mutant_of_protocol, "mutants of the coupled night"},
+    {"--outsiders", mutant_of_outsider, "mutants of an outsider's rings"},
     {"--triggers", mutant_of_trigger, "mutants of the variants on which a reduction once lost a run"},
     {"--litmus", litmus_test, "the `expect` lines of the litmus tests"},
 };
@@ -157,6 +163,7 @@ int compare_seeds(const std::function<Variant(uint64_t)>& variant_of, uint64_t f
   const bool only_pulled = judge != "literal";
   std::map<std::string_view, uint64_t> rules;
   uint64_t judged = 0;
+  uint64_t unjudged = 0;
   uint64_t safe = 0;
   uint64_t failed = 0;
   uint64_t deferring = 0;
@@ -164,14 +171,16 @@ int compare_seeds(const std::function<Variant(uint64_t)>& variant_of, uint64_t f
   std::map<Haste, uint64_t> hasty;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const Program program = build_program(variant_of(seed));
-    const Comparison result = judge == "pulled" ? compare_first_proof(program, kMaxPulledStates)
-                              : only_pulled     ? compare_pulled_steps(program, kMaxPulledStates)
-                                                : compare_engines(program, kMaxRandomStates, seed % 4 == 0);
+    const Comparison result = judge == "pulled"
+                                  ? compare_first_proof(program, kMaxPulledStates, kMaxRandomStates)
+                              : only_pulled ? compare_pulled_steps(program, kMaxPulledStates)
+                                            : compare_engines(program, kMaxRandomStates, seed % 4 == 0);
     for (const auto& [rule, reached] :
          only_pulled ? decltype(dead_rules_reached(program))() : dead_rules_reached(program)) {
       rules[rule] += reached && result.judged ? 1 : 0;
     }
     judged += result.judged ? 1 : 0;
+    unjudged += !result.judged && result.disagreement.empty() ? 1 : 0;
     safe += result.safe ? 1 : 0;
     deferring += result.judged && result.reached.deferred_polls ? 1 : 0;
     outrunning += result.judged && result.reached.outrun_values ? 1 : 0;
@@ -184,6 +193,7 @@ int compare_seeds(const std::function<Variant(uint64_t)>& variant_of, uint64_t f
   }
   fmt::print("{} variants, {} judged by {} steps, {} safe, {} disagreements\n", count, judged, judge, safe,
              failed);
+  fmt::print("{} too large or undecided\n", unjudged);
   fmt::print("{} with deferred polls\n{} with outrun values\n", deferring, outrunning);
   fmt::print("{} with hasty searches that were decided\n{} with undecided ones\n", hasty[Haste::kDecided],
              hasty[Haste::kUndecided]);

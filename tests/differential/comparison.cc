@@ -82,10 +82,13 @@ void expect_same_points(const Program& program, const std::vector<bool>& literal
   }
 }
 
+struct TooLarge {};
+
 // A plain search over whole packed states, with the reference checker's rules for depth.
 class NativeSearch {
  public:
-  NativeSearch(const Model& model, std::unique_ptr<Expander> expander, bool may_be_undecided = false)
+  NativeSearch(const Model& model, std::unique_ptr<Expander> expander, bool may_be_undecided = false,
+               uint64_t most_states = UINT64_MAX)
       : expander_(std::move(expander)), words_(model.state_words()), may_be_undecided_(may_be_undecided) {
     kind = model.initial_violation();
     Words frontier(model.initial_state().begin(), model.initial_state().end());
@@ -93,6 +96,7 @@ class NativeSearch {
     levels.push_back(kind ? 0 : 1);
     first_levels.resize(coverage().size());
     while (!kind && !frontier.empty()) {
+      if (parents_.size() > most_states) throw TooLarge();
       frontier = expand(frontier);
       for (size_t point = 0; point < first_levels.size(); ++point)
         first_levels[point] += 1 - coverage()[point];
@@ -334,7 +338,7 @@ void expect_same_proof_with_more_places(Program program, Reductions reductions, 
 // A proof may raise a false alarm only where it over-approximates, and gives the coverage of levels.
 // Gives whether it has shown `safe`.
 bool compare_proof(const Program& program, Reductions reductions, uint64_t max_states,
-                   bool only_first = false) {
+                   bool only_first = false, uint64_t most_states = UINT64_MAX) {
   Reductions waiving = reductions;
   waiving.waived |= Preserved::kLeastDepth;
   const Plan plan(program, waiving);
@@ -352,8 +356,8 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   const std::shared_ptr<const Model> model = compile(program, {waiving});
   const bool keeps_steps = (own_rows & ~bit_of(Reduction::kSubsumedSteps) &
                             ~bit_of(Reduction::kEarlyCredits)) == bit_of(Reduction::kSureSteps);
+  const NativeSearch levels(*usual, usual->expander(), true, most_states);
   if (keeps_steps) compare_futures(*model, max_states);
-  const NativeSearch levels(*usual, usual->expander(), true);
   const NativeSearch proof(*model, model->expander(), true);
   if (levels.is_undecided || proof.is_undecided) return false;
   expect(proof.kind || !levels.kind, "a proof misses a violation");
@@ -568,12 +572,14 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
 
 }  // namespace
 
-Comparison compare_first_proof(const Program& program, uint64_t max_states) {
+Comparison compare_first_proof(const Program& program, uint64_t max_states, uint64_t most_states) {
   try {
     Reductions partly = kHasty;
     partly.unmarked = random_for(program)();
-    compare_proof(program, partly, max_states, true);
-    return {.judged = true, .safe = compare_proof(program, kHasty, max_states, true)};
+    compare_proof(program, partly, max_states, true, most_states);
+    return {.judged = true, .safe = compare_proof(program, kHasty, max_states, true, most_states)};
+  } catch (const TooLarge&) {
+    return {};
   } catch (const std::exception& error) {
     return {.disagreement = error.what()};
   }

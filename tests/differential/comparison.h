@@ -32,7 +32,9 @@ Comparison compare_engines(const Program& program, uint64_t max_states, bool opt
 // Only that part of it, in which small steps judge.
 Comparison compare_pulled_steps(const Program& program, uint64_t max_states);
 
-// Only that in which the search by levels judges a job's first proof. The variant must be small.
-Comparison compare_first_proof(const Program& program, uint64_t max_states);
+// Only that in which the search by levels judges a job's first proof. A variant whose levels pass
+// `most_states` is not judged.
+Comparison compare_first_proof(const Program& program, uint64_t max_states,
+                               uint64_t most_states = UINT64_MAX);
 
 }  // namespace ringcheck

@@ -8,10 +8,12 @@
 #include <set>
 #include <thread>
 
+#include "base/wire.h"
 #include "compiler/compile.h"
 #include "compiler/profile/counted_levels.h"
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
+#include "merge/dead/recent_prospects.h"
 #include "merge/dead/thread_flow.h"
 #include "merge/plan.h"
 #include "random/dice.h"
@@ -38,6 +40,34 @@ TEST(DeadValues, AFailureLeavesNothingBehind) {
     };
     EXPECT_EQ(states(12) - states(8), states(16) - states(12)) << name;
   }
+}
+
+// Each program is analysed right after one that differs from it in a single define.
+TEST(DeadValues, RecentProspectsAreThoseOfAFreshAnalysis) {
+  std::map<std::string, std::string> defines = {{"SLOTS", "2"}, {"MESSAGES", "4"}};
+  std::set<std::string> answers;
+  const std::vector<std::pair<std::string, std::string>> changes = {{"fabric.stores", "9"},
+                                                                    {"fabric.unplaced", "7"},
+                                                                    {"fabric.notices", "5"},
+                                                                    {"MESSAGES", "6"},
+                                                                    {"FAULTS", "0"}};
+  for (const auto& [name, value] : changes) {
+    defines[name] = value;
+    const Program program =
+        build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/coupled-night/faa-revoke.ring", defines));
+    const Plan plan(program, {});
+    const std::vector<Followed> arrays(program.arrays.size(), Followed::kPrivate);
+    const std::vector<Prospects> recent =
+        prospects_of_threads(plan, arrays, std::vector<std::vector<ValueSource>>(program.threads.size()));
+    for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+      const Prospects fresh =
+          find_prospects(program, plan.liveness, plan.usage, plan.can_fail, arrays, {}, thread);
+      EXPECT_TRUE(wire::encode(recent.at(thread)) == wire::encode(fresh)) << name;
+    }
+    answers.insert(wire::encode(recent));
+    inherit_prospects(wire::decode<RecentProspects>(wire::encode(recent_prospects())).value());
+  }
+  EXPECT_EQ(answers.size(), 3U);
 }
 
 // Random variants have no long arrays. This ring uses only the last two words of its own, so it must have

@@ -243,6 +243,11 @@ TEST_P(RandomVariants, EnginesAgreeOnLateRuns) {
   EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "") << variant.files[0].text;
 }
 
+TEST_P(RandomVariants, EnginesAgreeOnResentReadsAndIgnoredCloses) {
+  const Variant variant = random_unheeded_run(GetParam());
+  EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "") << variant.files[0].text;
+}
+
 // Both engines get the same early tests from the front end, so the judge here is the fabric's rule for loads.
 TEST_P(RandomVariants, ATestIsAsEarlyAsALoad) {
   constexpr int kSeeds = 25;

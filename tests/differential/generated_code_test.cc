@@ -40,6 +40,25 @@ TEST(GeneratedCode, ReachesItsTablesAtAnyDistance) {
               testing::ElementsAre(R_X86_64_64));
 }
 
+// Quick code has no relocations. So it must find its tables and memcpy() wherever it is put.
+TEST(GeneratedCode, QuickCodeRunsAtAnyAddress) {
+  const std::string object = make_object(CodeEffort::kQuickToCompile, [](Emitter& code) {
+    const Function entry = code.define("", [&] { code.leave(code.table({7, 300, 9}, code.argument())); });
+    code.define("run", [&] {
+      code.copy_other_to_state(2);
+      code.leave(code.call(entry, code.state_word(1)));
+    });
+  });
+  auto first = load_object(CodeEffort::kQuickToCompile, object);
+  const auto second = load_object(CodeEffort::kQuickToCompile, object);
+  EXPECT_NE(first->find("run"), second->find("run"));
+  first.reset();
+  std::array<uint64_t, 2> state{};
+  std::array<uint64_t, 2> other = {5, 1};
+  EXPECT_EQ(second->find("run")(state.data(), nullptr, 0, other.data()), 300);
+  EXPECT_EQ(state, other);
+}
+
 // A column and a queue between two neighbours, all in one word.
 class Spills : public testing::Test {
  protected:

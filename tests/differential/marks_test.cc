@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "compiler/marks/scouting.h"
 #include "compiler/native_model.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
@@ -128,6 +129,20 @@ TEST(Marks, AChoiceThatIsHandedInIsCutDownToWhatIsSound) {
   EXPECT_EQ(cut.loads.at(0), (std::vector<uint8_t>{1, 0}));
   EXPECT_EQ(cut.early.at(1), 0);
   EXPECT_EQ((compiler::Trust{{all, all}, all, all}.within(model).loads.at(0)), (std::vector<uint8_t>{0, 0}));
+}
+
+TEST(Marks, ProofsMeetTheWritesThatAFreshConnectionPasses) {
+  for (int seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(compare_first_proof(build_program(random_reconnections(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+TEST(Marks, ARingThatSettlesBeforeItReconnectsKeepsItsEarlyWrites) {
+  const Program program = build_program(load_variant(
+      RINGCHECK_SOURCE_DIR "/bench/coupled-night/failback-arm.ring", {{"SLOTS", "4"}, {"MESSAGES", "8"}}));
+  const compiler::NativeModel model(program, {for_proof({})}, {});
+  const auto tail = std::ranges::find(program.arrays, "tail", &Array::name) - program.arrays.begin();
+  EXPECT_EQ(compiler::scout_marks(model).trust.early.at(tail), 1);
 }
 
 TEST(Marks, ProofsMeetEveryOutcomeOfARace) {

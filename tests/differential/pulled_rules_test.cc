@@ -45,6 +45,24 @@ TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
   }
 }
 
+TEST(PulledRules, ProofsMeetTheHangsOfWatchers) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    EXPECT_EQ(compare_first_proof(build_program(random_watchers(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+TEST(PulledRules, ReadsOfDeviceMemoryAgreeWithSmallSteps) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_read_backs(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+TEST(PulledRules, SamplesThatAnErrorCutsOffAgreeWithSmallSteps) {
+  for (uint64_t seed = 0; seed < 15; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_cut_samples(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
 TEST(PulledRules, ProofsMeetTheHangsOfStandoffs) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     EXPECT_EQ(compare_first_proof(build_program(random_standoffs(seed)), 5'000).disagreement, "") << seed;

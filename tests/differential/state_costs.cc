@@ -1,6 +1,7 @@
 // state_costs FILE [NAME=VALUE...]: what a state of the variant's proof costs, early and late in the job, as
 // one line of JSON. It takes a few seconds at any size. A narrow beam runs through the job, and a short
-// breadth-first search from two of its levels is timed, so that caches fare as they would there.
+// breadth-first search from two of its levels is timed, so that caches fare as they would there. Such a beam
+// seldom fills a window, so a second one keeps the fullest states, and its work is counted.
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -10,6 +11,7 @@
 
 #include "compiler/compile.h"
 #include "compiler/marks/weighing.h"
+#include "compiler/profile/fullness.h"
 #include "job/pilot.h"
 #include "job/widths.h"
 #include "language/frontend.h"
@@ -23,6 +25,8 @@ constexpr size_t kMostKeptLevels = 32;
 constexpr double kSecondsOfBeam = 1;
 constexpr double kSecondsOfSample = 0.25;
 constexpr size_t kBatch = 64;
+constexpr size_t kLevelsOfFullBeam = 400;
+constexpr uint64_t kWorkOfFullBeam = 2'000'000'000;
 
 using Words = std::vector<uint64_t>;
 using Hashes = std::unordered_set<uint64_t>;
@@ -31,7 +35,9 @@ double seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 class Sampler {
  public:
-  explicit Sampler(const Model& model) : model_(model), words_(model.state_words()) {}
+  Sampler(const Model& model, EndId ends) : model_(model), words_(model.state_words()), ends_(ends) {
+    std::iota(ends_.begin(), ends_.end(), 0);
+  }
 
   // Levels at even distances.
   std::vector<Words> run_beam() {
@@ -45,7 +51,7 @@ class Sampler {
         kept.resize(kMostKeptLevels / 2);
         stride *= 2;
       }
-      level = narrowed(new_successors(level, true));
+      level = narrowed(new_successors(level, true), false);
     }
     return kept;
   }
@@ -69,6 +75,23 @@ class Sampler {
     return 1e9 * (seconds() - warm) / static_cast<double>(states);
   }
 
+  // The mean of a state, in the dearest level.
+  uint64_t work_with_full_queues() {
+    expander_ = model_.expander();
+    seen_.clear();
+    work_ = 0;
+    uint64_t most = 0;
+    Words level(model_.initial_state().begin(), model_.initial_state().end());
+    for (size_t depth = 0; depth < kLevelsOfFullBeam && !level.empty() && work_ < kWorkOfFullBeam; ++depth) {
+      const uint64_t before = work_;
+      const Words found = new_successors(level, false);
+      most = std::max(most, (work_ - before) * words_ / level.size());
+      level = narrowed(found, true);
+    }
+    return most;
+  }
+  bool is_over_budget() const { return expander_->coverage()[Points::kOverBudget] != 0; }
+
  private:
   uint64_t hash_of(const uint64_t* state) const { return XXH3_64bits(state, words_ * sizeof(uint64_t)); }
 
@@ -76,6 +99,7 @@ class Sampler {
     Words found;
     finish_batch(*expander_, only_steps ? expander_->take_steps(states) : expander_->expand(states),
                  [&](const Expansion& part) {
+                   work_ += part.work;
                    for (auto at = part.records.begin(); at != part.records.end(); at += words_)
                      if (seen_.insert(hash_of(&*at)).second) found.insert(found.end(), at, at + words_);
                  });
@@ -83,14 +107,15 @@ class Sampler {
   }
 
   // Most successors spend a fault, so each number of faults left has places of its own.
-  Words narrowed(const Words& states) const {
-    std::map<uint64_t, std::map<uint64_t, const uint64_t*>> by_faults;
+  Words narrowed(const Words& states, bool keeps_fullest) const {
+    std::map<uint64_t, std::map<std::pair<int64_t, uint64_t>, const uint64_t*>> by_faults;
     for (size_t at = 0; at < states.size(); at += words_) {
       uint64_t faults = 0;
       for (const BitField& field : model_.fault_fields())
         faults += (states[at + field.word] >> field.shift) % (uint64_t{1} << field.bits);
       auto& least = by_faults[faults];
-      least[hash_of(&states[at])] = &states[at];
+      const int64_t held = keeps_fullest ? entries_in(model_.for_runs(), &states[at], ends_).sum : 0;
+      least[{-held, hash_of(&states[at])}] = &states[at];
       if (least.size() > kBeamWidth) least.erase(std::prev(least.end()));
     }
     Words level;
@@ -101,8 +126,10 @@ class Sampler {
 
   const Model& model_;
   const size_t words_;
+  std::vector<EndId> ends_;
   std::unique_ptr<Expander> expander_ = model_.expander();
   Hashes seen_;
+  uint64_t work_ = 0;
 };
 
 // As a job's plan would make it after its opening.
@@ -113,7 +140,7 @@ std::shared_ptr<const Model> proof_of(const Program& written) {
     weigh_marks(*proof.program, proof.compile.reductions).apply_to(proof.compile);
   Widths widths;
   widths.shape(proof);
-  widths.must_repeat(proof, {.cause = Cause::kStateLimit}, Errands());
+  if (widths.is_guess_for(proof)) widths.measure(proof, UINT64_MAX, Errands());
   widths.shape(proof);
   return compile(*proof.program, proof.compile);
 }
@@ -127,14 +154,17 @@ int main(int count, char** words) {
   std::map<std::string, std::string> defines;
   for (const std::string& define : std::span(arguments).subspan(1))
     defines[define.substr(0, define.find('='))] = define.substr(define.find('=') + 1);
-  const auto model = proof_of(build_program(load_variant(arguments[0], defines)));
+  const Program program = build_program(load_variant(arguments[0], defines));
+  const auto model = proof_of(program);
   model->optimise();
   const double prepared = seconds();
-  Sampler sampler(*model);
+  Sampler sampler(*model, program.ends());
   const std::vector<Words> levels = sampler.run_beam();
   const double early = sampler.nanoseconds_from(levels[levels.size() / 8]);
   const double late = sampler.nanoseconds_from(levels[levels.size() / 2]);
-  fmt::print(R"({{"bytes": {}, "seconds_to_prepare": {:.2f}, "early_ns": {:.0f}, "late_ns": {:.0f}}})"
+  const uint64_t full = sampler.work_with_full_queues();
+  fmt::print(R"({{"bytes": {}, "seconds_to_prepare": {:.2f}, "early_ns": {:.0f}, "late_ns": {:.0f}, )"
+             R"("full_work": {}, "over_budget": {}}})"
              "\n",
-             model->state_words() * sizeof(uint64_t), prepared, early, late);
+             model->state_words() * sizeof(uint64_t), prepared, early, late, full, sampler.is_over_budget());
 }

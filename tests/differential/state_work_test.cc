@@ -1,4 +1,5 @@
 // What the first states of a proof make where long queues can be cut.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "compiler/native_model.h"
@@ -62,6 +63,37 @@ TEST(StateWork, AnAwaitedWriteMakesNoRestsAtItsReadersTimeOut) {
   const std::string right = "await (x == 2); assert(y); deliver(s, 1);";
   EXPECT_EQ(dearest_state(crossing_writes(event_loop(), right)).rests, 0U);
   EXPECT_GT(dearest_state(crossing_writes("", right)).rests, 0U);
+}
+
+TEST(StateWork, AThreadThatIsBoundToPollMakesNoRestsAtItsTimeOut) {
+  const std::string left =
+      "var open: 0..2 = 2; loop { assert(y || open > 0); open -= 1; if (poll(q) != OK) { break; } open += 1; "
+      "}";
+  EXPECT_LE(dearest_state(crossing_writes(left, event_loop() + "deliver(s, 1);")).rests, 1U);
+}
+
+TEST(StateWork, ReadsOfDeviceMemoryDoNotMultiplyTheRests) {
+  std::string posts;
+  for (int word = 0; word < 8; ++word)
+    posts += fmt::format("write(q, b.x[{0}], 1); read(q, b.x[{0}], copy);", word);
+  const std::string text =
+      "fabric { } host a { mem copy: 0..1; } host b { mem x[8]: 0..1 device; } qp q: a <-> b { depth = 16; "
+      "unplaced = "
+      "16; }"
+      "stream s: 1; service left on a { " +
+      posts + " } service right on b { await (x[0] == 2 - x[1] + 2); deliver(s, 1); }";
+  EXPECT_EQ(dearest_state(text, 2).rests, 1U);
+}
+
+TEST(StateWork, AnErrorBesideManyFlushesOrUnreadReadsKeepsItsBudget) {
+  for (const std::string served : {"flush(q);", "read(q, b.x, copy);"}) {
+    const std::string text =
+        "fabric { link_failures = 1; } host a { mem copy: 0..1; } host b { mem x: 0..1; }"
+        "qp q: a <-> b { depth = 32; unplaced = 32; } service left on a { " +
+        repeated("write(q, b.x, 1);" + served, 16) + event_loop() +
+        "} process right on b { close(q); assert(x < 2); }";
+    EXPECT_FALSE(dearest_state(text).is_over_budget) << served;
+  }
 }
 
 std::string adds_behind_a_load(const std::string& setting, const std::string& add, int times) {

@@ -71,6 +71,21 @@ INSTANTIATE_TEST_SUITE_P(Phases, LateBug,
                                                              "/tests/forms/phases.ring")),
                          name_of_line);
 
+class Record : public testing::TestWithParam<Expectation> {};
+TEST_P(Record, IsShiftedWithoutItsTag) {
+  const Expectation& line = GetParam();
+  if (!line.defines.contains("BUG")) return expect_proof(at_length(line.file, line.defines), 0);
+  EXPECT_TRUE(search(at_length(line.file, line.defines, "6")).violation);
+  for (uint32_t refinement = 0; refinement < kRefinements; ++refinement) {
+    const WholeSearch proof = search(at_length(line.file, line.defines), refinement);
+    EXPECT_TRUE(proof.violation) << "refinement " << refinement;
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Forms, Record,
+                         testing::ValuesIn(read_expectations(RINGCHECK_SOURCE_DIR
+                                                             "/tests/forms/records.ring")),
+                         name_of_line);
+
 TEST(Forms, HoldEveryStateOfTheExamples) {
   for (const std::string name :
        {"credit-ring", "fetch-add-tail", "pull-credits", "rendezvous", "standby-replay", "striped-flush"}) {

@@ -87,5 +87,23 @@ TEST(RunsMember, CheapRunsEndAHuntByTheirNumber) {
   EXPECT_EQ(group.leader().status().closed_levels, 2);
 }
 
+TEST(RunsMember, AHuntKeepsItsSeedsWhenItMoves) {
+  MemberConfig config = small_config();
+  config.limits.work_of_runs = 60'000'000;
+  TestGroup group(
+      compile(program_in("bench/failover-ring.ring", {{"SETTLE", "1"}, {"SLOTS", "8"}, {"MESSAGES", "31"}})),
+      config);
+  group.add_members(1);
+  group.assign();
+  group.run_to_level(3);
+  ASSERT_FALSE(group.leader().outcome());
+  group.assignment.walk = group.leader().status().walk;
+  group.assignment.leaving = std::exchange(group.assignment.members, {});
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return !group.leader().status().released.empty(); }));
+  EXPECT_GE(group.leader().status().level, 3);
+}
+
 }  // namespace
 }  // namespace ringcheck

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "induction/fragment_variants.h"
+#include "induction/hanging_variants.h"
 #include "induction/trial.h"
 #include "language/frontend.h"
 #include "support/expectations.h"
@@ -52,6 +53,13 @@ TEST_P(Part, NoRandomViolationIsProved) {
   EXPECT_GE(trials_.proved, 3);
 }
 
+TEST_P(Part, NoHangIsProved) {
+  share(168, [&](uint64_t seed) { try_to_prove_hang(loops_that_may_hang(seed), trials_); });
+  share(8, [&](uint64_t seed) { try_to_prove_hang(ring_that_may_hang(seed), trials_); });
+  EXPECT_GE(trials_.cycles, 4);
+  EXPECT_GE(trials_.proved, 4);
+}
+
 TEST_P(Part, RunsOfLitmusTestsAreMapped) {
   const std::vector<Expectation> all = all_expectations();
   share(all.size(),
@@ -64,6 +72,11 @@ TEST_P(Part, RunsOfRandomVariantsAreMapped) {
   share(240, [&](uint64_t seed) { map_runs(random_statements(seed), 20, trials_); });
   share(8, [&](uint64_t seed) { map_runs(mutant_of_ring(2 * seed + seed / 4), 10, trials_); });
   EXPECT_GE(trials_.runs[MappedRun::kWhole], 500);
+}
+
+TEST_P(Part, EveryOutcomeOfARaceIsMapped) {
+  share(120, [&](uint64_t seed) { map_every_outcome(random_race(seed), trials_); });
+  EXPECT_GE(trials_.whole, 15);
 }
 
 // Few random runs have the post, the `revoke`, the accept and the poll in that order.

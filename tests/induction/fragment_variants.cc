@@ -5,7 +5,6 @@
 #include <array>
 
 #include "base/error.h"
-#include "compiler/walk/dice.h"
 #include "language/frontend.h"
 #include "random/mutants.h"
 #include "support/expectations.h"
@@ -170,7 +169,147 @@ class StatementWriter {
   bool revokes_ = false;
 };
 
-Variant first_valid_variant(const auto& draw) {
+// Each variant draws on only some of the verbs and statements, so that those meet often.
+class RaceWriter {
+ public:
+  explicit RaceWriter(walking::Dice& dice) : dice_(dice) {}
+
+  std::string variant() {
+    const std::string faults = one_of({"", "", "", "", "loss = 1;", "link_failures = 1;"});
+    std::string text = fmt::format("fabric {{ stores = 4; {} {} }}\n", faults, one_of({"", "", "cpu = sc;"}));
+    for (const char* host : {"a", "b"})
+      text += fmt::format("host {} {{ mem w[2]: mod 16; mem r[2]: mod 16; mem sink: mod 1; }}\n", host);
+    text += has_region_ ? "region keyed on b { w }\n" : "";
+    text += has_pool_ ? one_of({"receives pool on b: 2 = 0;\n", "receives pool on b: 3 = 1;\n"}) : "";
+    text += shares_completions_ ? one_of({"completions c on a: 2;\n", "completions c on a: 8;\n"}) : "";
+    for (const char* pair : {"q", "p"}) {
+      text += fmt::format("qp {}: a <-> b {{ depth = {};", pair, one_of({"2", "4", "4", "4"}));
+      for (const char* setting : {"atomics = ordered;", "landing = ordered;", "path = 1;", "frees = ack;"})
+        text += dice_.one_in(2) ? setting : "";
+      for (const char* setting : {"reliable = true;", "notices = 1;", "rnr = fail;", "unplaced = 1;"})
+        text += dice_.one_in(5) ? setting : "";
+      text += has_region_ ? ""
+                          : one_of({"", "", "", "placement = word;", "placement = any;",
+                                    "placement = any; arrival = ordered;"});
+      text += shares_completions_ ? "completions = c;" : "";
+      text += has_pool_ ? "receives = pool; }\n" : "}\n";
+    }
+    const uint64_t posts = 1 + dice_.below(3);
+    text += thread("a", posts, dice_.below(6 - posts));
+    const bool answers = dice_.one_in(4);
+    text += thread("b", answers ? 1 : 0, 1 + dice_.below(4));
+    if (!dice_.one_in(3)) return text;
+    const std::string host = one_of({"a", "b"});
+    const uint64_t own_posts = dice_.below(2);
+    return text + thread(host, own_posts, 1 + dice_.below(2));
+  }
+
+ private:
+  std::string one_of(std::initializer_list<std::string> texts) {
+    return texts.begin()[dice_.below(texts.size())];
+  }
+  uint64_t quarter_of_bits() {
+    const uint64_t half = dice_.roll();
+    return half & dice_.roll();
+  }
+  std::string pair() { return has_two_pairs_ && dice_.one_in(3) ? "p" : "q"; }
+  std::string element(const char* array) {
+    return fmt::format("{}[{}]", array, has_slots_ && dice_.one_in(3) ? "v % 2" : one_of({"0", "1"}));
+  }
+  std::string new_value() { return std::to_string(2 * ++values_ % 16); }
+
+  std::string thread(const std::string& host, uint64_t posts, uint64_t others) {
+    std::string text =
+        fmt::format("process t{} on {} {{\n  var v: 0..15; var id: 0..15;\n", threads_++, host);
+    while (posts + others > 0) {
+      const bool is_post = dice_.below(3 * posts + others) < 3 * posts;
+      --(is_post ? posts : others);
+      text += "  " + (is_post ? post(host == "a" ? "b." : "a.") : statement(host)) + "\n";
+    }
+    // Nothing else may observe a result.
+    return text + (posts_results_ && threads_ == 1 ? "  v = r[0] + r[1] & 15;\n}\n" : "}\n");
+  }
+
+  std::string post(const std::string& peer) {
+    const std::string on = pair();
+    const std::string remote = peer + element("w");
+    const std::string local = element("r");
+    const std::string value = new_value();
+    const std::string key = has_region_ && peer == "b." && dice_.one_in(4) ? ", key = 1" : "";
+    const std::string options =
+        one_of({"", "", "", ", signaled = false", ", fence = true", ", id = " + value});
+    const std::string call =
+        favoured(dice_, verbs_,
+                 {fmt::format("write({}, {}, {}, imm = 1{}", on, remote, value, key),
+                  fmt::format("write({}, {}, {}{}", on, remote, value, key),
+                  fmt::format("write({}, {}w[0], {{{}, 1}}", on, peer, value),
+                  fmt::format("write({}, {}w[0], {{{}, 1}}, imm = 3", on, peer, value),
+                  fmt::format("write_from({}, {}, {}", on, remote, local),
+                  fmt::format("write_from({}, {}w[0], r[0], words = 2", on, peer),
+                  fmt::format("send({}, {}", on, value), fmt::format("send({}, v", on),
+                  fmt::format("read({}, {}, {}{}", on, remote, local, key),
+                  fmt::format("read({}, {}, {}", on, remote, local),
+                  fmt::format("read({}, {}w[0], r[0], words = 2", on, peer),
+                  fmt::format("fetch_add({}, {}, 1, sink, strict = true{}", on, remote, key),
+                  fmt::format("fetch_add({}, {}, {}, sink, strict = true", on, remote, value),
+                  fmt::format("fetch_add({}, {}, 1, {}, strict = true", on, remote, local),
+                  fmt::format("compare_swap({}, {}, 0, {}, {}, strict = true", on, remote, value, local),
+                  fmt::format("flush({}", on), fmt::format("flush({}, {}", on, remote)});
+    posts_results_ = posts_results_ || call.find(", r[") != std::string::npos;
+    has_notices_ = has_notices_ || call.starts_with("send") || call.find("imm") != std::string::npos;
+    return call + options + ");";
+  }
+
+  std::string statement(const std::string& host) {
+    const std::string on = pair();
+    const std::string own = element(host == "a" && !dice_.one_in(4) ? "r" : "w");
+    const std::string polled = shares_completions_ ? "c" : on;
+    if (has_region_ && host == "b" && threads_ == 2 && dice_.one_in(3)) return "revoke(keyed);";
+    if (has_pool_ && host == "b" && dice_.one_in(3)) return "post_recv(pool);";
+    if (has_errors_ && dice_.one_in(2)) {
+      return one_of({"close(" + on + ");", "close(" + on + "); settle(" + on + ");", "settle(" + on + ");",
+                     "v = failed(" + on + ");", "v = drained(" + on + ");"});
+    }
+    if (has_notices_ && dice_.one_in(host == "b" ? 2 : 8)) {
+      return fmt::format(fmt::runtime(one_of({"v = recv({0});", "v = has_notice({0});",
+                                              "if (has_notice({0})) {{ v = recv({0}); }}"})),
+                         on);
+    }
+    if (host == "a" && !dice_.one_in(3)) {
+      return fmt::format(
+          fmt::runtime(one_of({"v = poll({0});", "v = poll({0});", "v = poll({0}, id); sink = id;",
+                               "v = has_completion({0});", "if (has_completion({0})) {{ v = poll({0}); }}",
+                               "v = has_room({1});"})),
+          polled, on);
+    }
+    const std::string value = new_value();
+    return fmt::format(
+        fmt::runtime(
+            favoured(dice_, statements_,
+                     {"{0} = {1};", "{0} = {1};", "{0} = {1}; {0} = 1;", "v = {0};", "v = {0};",
+                      "v = {0}; v = {0};", "mfence; v = {0};", "v = cpu_fetch_add({0}, 4);",
+                      "v = cpu_compare_swap({0}, 0, {1});", "if (v != 0) {{ {0} = v; }}", "v = any(0, 1);"})),
+        own, value);
+  }
+
+  walking::Dice& dice_;
+  const uint64_t verbs_ = quarter_of_bits();
+  const uint64_t statements_ = dice_.roll();
+  const bool has_region_ = dice_.one_in(5);
+  const bool has_pool_ = dice_.one_in(6);
+  const bool has_two_pairs_ = dice_.one_in(3);
+  const bool has_errors_ = dice_.one_in(2);
+  const bool has_slots_ = dice_.one_in(4);
+  const bool shares_completions_ = dice_.one_in(6);
+  bool posts_results_ = false;
+  bool has_notices_ = false;
+  int threads_ = 0;
+  int values_ = 0;
+};
+
+}  // namespace
+
+Variant first_valid_variant(const std::function<Variant()>& draw) {
   for (;;) {
     Variant variant = draw();
     try {
@@ -182,12 +321,22 @@ Variant first_valid_variant(const auto& draw) {
   }
 }
 
-}  // namespace
+std::string favoured(walking::Dice& dice, uint64_t mask, std::initializer_list<std::string> texts) {
+  size_t index = dice.below(texts.size());
+  for (int tries = 0; tries < 8 && (mask >> index & 1) == 0; ++tries) index = dice.below(texts.size());
+  return texts.begin()[index];
+}
 
 Variant random_statements(uint64_t seed) {
   walking::Dice dice(seed);
   return first_valid_variant(
       [&] { return Variant{{{fmt::format("statements-{}.ring", seed), StatementWriter(dice).variant()}}}; });
+}
+
+Variant random_race(uint64_t seed) {
+  walking::Dice dice(seed);
+  return first_valid_variant(
+      [&] { return Variant{{{fmt::format("race-{}.ring", seed), RaceWriter(dice).variant()}}}; });
 }
 
 Variant mutant_of_litmus_test(uint64_t seed) {

@@ -1,6 +1,6 @@
 // prove_ring FILE [NAME=VALUE]...: tries to prove a variant by induction, and prints "proved" or why it is
-// not. Give MESSAGES=any for every length, effort=N for another budget, and explain=1 for the facts that were
-// too weak. The exit status is 0 only for a proof.
+// not. Give MESSAGES=any for every length, effort=N for another budget, forecast=1 to spend that as a job
+// does, and explain=1 for the facts that were too weak. The exit status is 0 only for a proof.
 #include <fmt/format.h>
 
 #include <ctime>
@@ -22,6 +22,7 @@ int main(int count, char** arguments) try {
   }
   induction::ProofOptions options;
   if (const auto effort = defines.extract("effort")) options.effort = std::stoull(effort.mapped());
+  options.heeds_forecasts = defines.erase("forecast") != 0;
   const bool explains = defines.erase("explain") != 0;
   const Program program = build_program(load_variant(arguments[1], defines));
   require_goal(program);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/interruption.h"
+#include "induction/logic/effort.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "support/expectations.h"
@@ -70,6 +71,24 @@ TEST_P(RealRing, NoPlantedBugIsProved) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Induction, RealRing, testing::ValuesIn(kRings), testing::PrintToStringParamName());
+
+TEST(Induction, FollowsAPhaseBitThatIsPlacedBehindItsEntry) {
+  const auto why_not = [](Defines defines) {
+    defines.insert({{"SLOTS", "16"}, {"MESSAGES", "any"}});
+    return prove(build_program(load_variant(in_source("bench/outsider/05-phase-bit.ring"), defines))).why;
+  };
+  EXPECT_EQ(why_not({}), "");
+  EXPECT_THAT(why_not({{"fabric.placement", "message"}}), HasSubstr("a wrong message"));
+}
+
+#ifndef RINGCHECK_SANITIZED
+// Without a cap, it took 2 GB before it gave up.
+TEST(Induction, GivesUpBeforeItOutgrowsAWorker) {
+  const Variant variant = load_variant(in_source("bench/coupled-night/duplex-credits.ring"),
+                                       {{"SLOTS", "3"}, {"REPLIES", "8"}, {"MESSAGES", "any"}});
+  EXPECT_THAT(prove(build_program(variant)).why, HasSubstr("too many facts"));
+}
+#endif
 
 constexpr const char* kCounter = R"(
 param N = 3; param STOP = 0; param FACTOR = 1; param TOP = 0;
@@ -293,6 +312,28 @@ TEST_F(SmallRing, TakesTheSameEffortEachTimeAndNoMoreThanItMay) {
   EXPECT_TRUE(second.is_proof());
   EXPECT_EQ(second.effort, first.effort);
   EXPECT_EQ(prove(program_, {.effort = first.effort - 1}).obstacle, Obstacle::kEffort);
+}
+
+TEST_F(SmallRing, GoesPastItsBudgetOnceItsForecastHasFitted) {
+  const uint64_t effort = prove(program_).effort;
+  const Attempt attempt = prove(program_, {.effort = effort - 1, .heeds_forecasts = true});
+  EXPECT_EQ(attempt.why, "");
+  EXPECT_EQ(attempt.effort, effort);
+}
+
+TEST(Induction, NoForecastEarnsMoreThanTheMostEffort) {
+  Effort effort(kMostEffort, true);
+  effort.foresee(2000, 2000);
+  effort.spend(kMostEffort);
+  EXPECT_THROW(effort.spend(1), Unproved);
+}
+
+TEST(Induction, SpendsLittleOfABudgetThatWouldNotSuffice) {
+  const std::string file = in_source("bench/wide-night/shared-inbox.ring");
+  const Variant variant = load_variant(file, {{"CLIENTS", "2"}, {"SLOTS", "11"}, {"MESSAGES", "11"}});
+  const Attempt attempt = answer({.variants = {variant, variant}, .small = variant, .effort = 40'000'000});
+  EXPECT_EQ(attempt.why, "induction would need more than its budget");
+  EXPECT_LT(attempt.effort, 1'000'000);
 }
 
 TEST_F(SmallRing, StandsForAJobOnlyIfTheRunsOfItsSmallCopyAreMapped) {

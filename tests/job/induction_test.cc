@@ -24,6 +24,7 @@ process count on a {
   for (i in 1..MESSAGES) { slot[0][i % SLOTS] = i; deliver(messages, slot[0][i % SLOTS]); }
   assert(!IS_BAD);
   cover("the end");
+  if (slot[0][0] == MESSAGES && slot[0][1] + 1 == MESSAGES) { cover("two slots"); }
 })"}},
                         std::move(defines)});
 }
@@ -39,6 +40,12 @@ TEST(Confirmation, TakesItsCoverageFromSearchesAndRuns) {
   EXPECT_GT(confirmed.induction.runs, 0);
   EXPECT_TRUE(confirmed.outcome.coverage[Points::kDone]);
   EXPECT_TRUE(confirmed.outcome.coverage[ring_to_confirm({}).points.goals[0].point]);
+}
+
+TEST(Confirmation, CountsNoCoverThatOnlySmallerSizesReach) {
+  const Confirmed confirmed = confirmed_with({});
+  EXPECT_FALSE(confirmed.outcome.coverage[ring_to_confirm({}).points.goals[1].point]);
+  EXPECT_THAT(confirmed.induction.possible_covers, ElementsAre(1));
 }
 
 TEST(Confirmation, NeedsTheSmallerCopyToBeSafe) {
@@ -69,8 +76,15 @@ TEST(CopiesForInduction, AProofForEveryLengthServesOnlyALengthThatItCovers) {
   EXPECT_THAT(lengths("any"), ElementsAre("any"));
 }
 
+TEST(CopiesForInduction, RunForLapsOfTheReceivesIfThereAreNoSlots) {
+  const Program job =
+      build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/outsider/03-sends-without-retry.ring",
+                                 {{"SLOTS", "128"}, {"MESSAGES", "any"}}));
+  EXPECT_EQ(with_fixed_length(job).value().streams[0].messages, 4 * 128);
+}
+
 TEST(CopiesForInduction, HaveAFixedLength) {
-  EXPECT_THAT(sizes_of_copy(ring_to_confirm({{"MESSAGES", "any"}}), 6).value(),
+  EXPECT_THAT(sizes_of_copies(ring_to_confirm({{"MESSAGES", "any"}}), 6).back(),
               ElementsAre(Pair("MESSAGES", 24), Pair("SLOTS", 6)));
   EXPECT_THAT(least_sizes(ring_to_confirm({}), {{"MESSAGES", 24}, {"SLOTS", 6}}),
               ElementsAre(Pair("MESSAGES", 6), Pair("SLOTS", 2)));

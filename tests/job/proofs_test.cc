@@ -206,6 +206,20 @@ TEST(Proofs, SoDoesOneForAnyLength) {
   EXPECT_EQ(tries.result.at("verdict"), "safe");
 }
 
+TEST(Proofs, AWideOpeningEndsEarly) {
+  const auto states_of_opening = [](uint64_t widest_level) {
+    const Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring",
+                                         {{"fabric.unplaced", "5"}, {"fabric.stores", "2"}});
+    const JobPlan plan(std::make_shared<const Program>(build_program(variant)),
+                       {.second_search = false, .proofs = {.widest_level = widest_level}, .hunts = false});
+    const Tries tries = tries_of(plan);
+    EXPECT_EQ(tries.result.at("verdict"), "safe");
+    EXPECT_EQ(tries.kinds.back() == "proof", widest_level == 2);
+    return outcome_of_due(plan).states;
+  };
+  EXPECT_LT(states_of_opening(2), states_of_opening(UINT64_MAX) / 2);
+}
+
 // The sender is sure to go on at each `await`, where the queue may be full.
 TEST(Proofs, OneNamesEachBoundThatHidesAViolationOfARest) {
   const Variant late_first{{{"t.ring", R"(fabric { cpu = sc; } host tx { mem go: bool; }

@@ -27,6 +27,21 @@ std::pair<uint64_t, uint64_t> hunts_after(Survey survey, uint64_t max_states = S
           work_of(1, rules::needs_long_hunt, rules::begin_long_hunt)};
 }
 
+TEST(Survey, ALargeJobsShorteningIsPricedBeforeItBegins) {
+  const auto job = std::make_shared<const Program>(program_in("examples/credit-ring.ring"));
+  const auto stage_of = [&](uint64_t states) {
+    return Stage(job, {}, {.survey = Survey{.states = states}, .kept = Kept{}});
+  };
+  EXPECT_FALSE(rules::needs_price(stage_of(1'000)));
+  const Stage large = stage_of(1'000'000'000);
+  ASSERT_TRUE(rules::needs_price(large));
+  const Errands errands;
+  rules::Turn turn(large, {}, errands);
+  rules::price_states(turn);
+  EXPECT_FALSE(rules::needs_price(large.with(turn.next)));
+  EXPECT_GT(large.with(turn.next).due().limits.max_states, large.options.unpriced_states);
+}
+
 TEST(Growth, FollowsThePowerOfItsLastCopies) {
   Growth growth;
   growth.add(std::log(0.01), 900);

@@ -63,6 +63,29 @@ TEST(Widths, AStatedDepthThatIsNotUsedTakesFewBits) {
   EXPECT_LE(deep.words, 2 * shallow.words);
 }
 
+// Its runs begin with room for 192 entries, and only a write that comes after those fills the other queue.
+TEST(Widths, ThePilotFollowsADeepQueuePastItsFirstWidth) {
+  const Program burst =
+      build_program({{{"t.ring", R"(fabric { } host a { } host b { mem x: 0..220; mem y: 0..30; }
+    qp deep: a <-> b { depth = 1024; } qp late: a <-> b;
+    process writer on a {
+      for (i in 1..220) { write(deep, b.x, i); }
+      for (i in 1..30) { write(late, b.y, i); poll(late); }
+      for (i in 1..220) { poll(deep); }
+    }
+    process reader on b { await (y == 30); await (x == 220); })"}}});
+  EXPECT_GT(fly_pilot(burst, {}).needed.at("unplaced.late"), 30);
+}
+
+TEST(Widths, MarksAreScoutedPastTheFirstWidth) {
+  const Program ring = build_program(load_variant(
+      RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring",
+      {{"SLOTS", "40"}, {"WINDOW", "40"}, {"WORDS", "2"}, {"MESSAGES", "60"}, {"fabric.unplaced", "200"}}));
+  const compiler::Scouted scouted = weigh_marks(ring, for_proof(kHasty)).scouted.value();
+  EXPECT_FALSE(scouted.is_void);
+  EXPECT_GT(std::ranges::max(scouted.held), 70);
+}
+
 TEST(Widths, AViolationPastTheFirstWidthIsFound) {
   const Burst burst = check_burst({{"BURST", "70"}, {"LIMIT", "70"}});
   EXPECT_TRUE(burst.verdict.is(Verdict::kViolation));

@@ -96,6 +96,7 @@ TEST(AnyLength, GivesStreamsThatNeverMeetClassesOfTheirOwn) {
 TEST(AnyLength, RefusesAStatementWithItsLineAndWhy) {
   const std::pair<const char*, const char*> cases[] = {
       {"assert(2 * s > t);", "multiplies a count"},
+      {"t = small * N + s;", "declare 'struct Tail { era: 0..1; sent: 0..N; }'"},
       {"assert((s | 1) > t);", "works on its bits"},
       {"assert(s + t > 1);", "adds up two counts"},
       {"t = s / 2;", "divides a count"},
@@ -184,18 +185,50 @@ TEST(AnyLength, RefusesADatagram) {
                              HasSubstr("no rule for this transport")));
 }
 
+std::string refusal_with_record(const std::string& statements) {
+  return refusal(
+      "struct S { g: bool; f: 0..N; } struct T { f: 0..N; g: bool; } host j { mem c: 0..N; } "
+      "host k { mem x: S; mem y: 0..N; } qp r: j <-> k; stream o: N; "
+      "process u on j { var t: 0..N = c; var e: S = S(f = t, g = true); " +
+          statements + " }",
+      "");
+}
+
+TEST(AnyLength, CopiesAndComparesARecordWithACount) {
+  for (const char* statements :
+       {"write(r, k.x, e); e = 0;", "assert(e != S(f = t));", "e = t > 0 ? e : S(); t = e.f;",
+        "send(r, 0, id = e); send(r, 0); poll(r, e);"})
+    EXPECT_EQ(refusal_with_record(statements), "accepted") << statements;
+}
+
+TEST(AnyLength, KeepsARecordWithACountApartFromNumbers) {
+  // clang-format off
+  for (const char* statements : {
+      "t = e;", "e = t;", "e = 1;", "c = e;", "e += 1;", "assert(e < S(f = t));", "assert(e == t);",
+      "assert(e % 2 == 1);", "if (e) { c = 0; }", "deliver(o, e);", "e = any(0, e);", "write(r, k.y, e);",
+      "write(r, k.x, t);", "read(r, k.x, c);", "e = S(f = e);", "e = t > 0 ? e : 1;", "c = min(e, 3);",
+      "send(r, 0, id = e); send(r, 0, id = 1);", "send(r, 0, id = e); poll(r, t);", "fetch_add(r, k.x, 1, c);",
+      "send(r, 0, id = e); var v: T; poll(r, v);", "send(r, 0, id = 1); poll(r, e);"})
+    // clang-format on
+    EXPECT_THAT(refusal_with_record(statements), HasSubstr("N cannot be 'any'")) << statements;
+}
+
 TEST(AnyLength, RefusesADeclarationWithItsLineAndWhy) {
-  const std::pair<const char*, const char*> cases[] = {{"const C = N / 2;", "not a multiple"},
-                                                       {"const C = N * N;", "not a multiple"},
-                                                       {"const C = N > 1000;", "changes at N=1001"},
-                                                       {"const C = N * 0x100000000000;", "could overflow"},
-                                                       {"require N < 9;", "fails from 9 on"},
-                                                       {"stream other: 2 * N;", "has a multiple"},
-                                                       {"stream other: N unordered;", "is unordered"},
-                                                       {"host k { mem x: 0..9 - N; }", "shrinks"},
-                                                       {"host k { mem x: 0..N = N; }", "must be one number"},
-                                                       {"struct S { f: 0..N; }", "a field's type"},
-                                                       {"param P: 0..9 = N;", "has a type"}};
+  const std::pair<const char*, const char*> cases[] = {
+      {"const C = N / 2;", "not a multiple"},
+      {"const C = N * N;", "not a multiple"},
+      {"const C = N > 1000;", "changes at N=1001"},
+      {"const C = N * 0x100000000000;", "could overflow"},
+      {"require N < 9;", "fails from 9 on"},
+      {"stream other: 2 * N;", "has a multiple"},
+      {"stream other: N unordered;", "is unordered"},
+      {"host k { mem x: 0..9 - N; }", "shrinks"},
+      {"host k { mem x: 0..N = N; }", "must be one number"},
+      {"struct S { f: 0..N; g: 1..N; }", "more than one count"},
+      {"struct S { f: 0..N; g: mod 1 << 25; }", "more than 24 bits"},
+      {"struct S { f: 0..N; g: bool; } const C = S(g = true);", "this constant is a record"},
+      {"struct S { f: 0..N; g: bool; } host k { mem x: S = 1; }", "stands for a record"},
+      {"param P: 0..9 = N;", "has a type"}};
   for (const auto& [declarations, why] : cases) {
     EXPECT_THAT(refusal(declarations, ""),
                 testing::AllOf(HasSubstr("a.ring:2:"), HasSubstr("N cannot be 'any'"), HasSubstr(why)))

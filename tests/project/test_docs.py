@@ -36,6 +36,12 @@ def test_the_readme_is_short():
     assert len((ROOT / "README.md").read_text().split()) <= 900
 
 
+def test_the_manual_is_short():
+    """The bars of tables and the like are no words."""
+    texts = [page.read_text() for page in [ROOT / "README.md", *ROOT.glob("docs/**/*.md")]]
+    assert sum(bool(re.search(r"\w", word)) for text in texts for word in text.split()) <= 40_000
+
+
 def is_excerpt(lines, text):
     """Whether each line stands in the text, in order. Line breaks and indentation may differ."""
     rest = " ".join(text.split())

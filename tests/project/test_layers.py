@@ -4,8 +4,8 @@ from graphlib import TopologicalSorter
 from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
-LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "hunt", "stretch",
-          "cells", "cycles", "induction", "report", "job", "conform", "prover", "net", "scheduler", "worker",
+LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "hunt",
+          "cells", "cycles", "induction", "report", "job", "conform", "net", "scheduler", "worker",
           "coordinator", "cli"]
 
 

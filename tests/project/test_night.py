@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness import kernel, local
-from harness.judge import Finished, judge
+from harness.judge import RECORDED, Finished, judge
 from harness.manifest import Job, read_manifest
 from harness.record import Record
 
@@ -37,7 +37,8 @@ def test_the_real_night_has_its_mix():
     ({"verdict": "violation", "cause": "stopped", "reason": "cancelled by ada"}, "not safe"),
     ({"states": 79_999_999}, "twin"),
     ({"digest": "b"}, "twin"),
-    ({"digest": "b", "build": "another"}, None),
+    ({"build": "another"}, None),
+    ({"digest": "b", "build": "another"}, "an earlier run"),
     ({"states": 79_999_999, "build": "another"}, "an earlier run"),
     ({"reused_from": "1"}, "reused"),
 ])
@@ -47,14 +48,17 @@ def test_wrong_answers_are_noticed(change, complaint):
     assert complaint in wrong[0] if complaint else wrong == []
 
 
-@pytest.mark.parametrize("messages, states, complaint", [
-    (12, 101_364_325, None),
-    (12, 101_364_324, "an earlier run had 101,364,325"),
-    (13, 101_364_325, "no other run confirms"),
+@pytest.mark.parametrize("recorded, complaint", [
+    ([80_000_000, "a"], None),
+    ([79_999_999, "a"], "an earlier run had [79999999"),
+    ([80_000_000, "b"], "an earlier run"),
+    ([80_000_000, None], "no other run confirms"),
+    (None, "no other run confirms"),
 ])
-def test_a_large_count_is_held_against_the_record(messages, states, complaint):
-    job = Job("wide-night/shared-inbox.ring", {"CLIENTS": 2, "SLOTS": 8, "MESSAGES": messages}, "safe")
-    wrong = judge([Finished(job, {**RIGHT, "states": states})], []).wrong
+def test_a_large_count_is_held_against_the_record(monkeypatch, recorded, complaint):
+    job = Job("../examples/lanes.ring", {}, "safe")
+    monkeypatch.setitem(RECORDED, job.name, recorded)
+    wrong = judge([Finished(job, RIGHT)], []).wrong
     assert complaint in wrong[0] if complaint else wrong == []
 
 

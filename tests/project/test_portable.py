@@ -3,6 +3,7 @@
 These need `scripts/portable build/dist` and the target `ringcheck-llvm19`, which scripts/test builds.
 """
 
+import hashlib
 import json
 import re
 import shutil
@@ -133,8 +134,14 @@ def test_the_llvm_19_program_has_no_other_llvm():
     assert [name for name in libraries if name.startswith("libLLVM")] == ["libLLVM.so.19.1"]
 
 
-def test_the_archive_proves_by_induction(unpacked):
-    ring = "pull-credits.ring", "-DSLOTS=128", "-DDEPTH=256", "-DMESSAGES=any"
-    output = run(unpacked / "bin/ringcheck", "check", *ring, "--json", "--workers=1", cwd=local.EXAMPLES,
-                 RINGCHECK_INDUCTION="1")
-    assert json.loads(output).items() >= {"verdict": "safe", "method": "induction"}.items()
+def test_no_compiler_cache_can_give_the_binary_an_older_prover():
+    prover = (BUILD / "ringcheck-prover").read_bytes()
+    assert hashlib.sha256(prover).hexdigest() in (BUILD / "prover_files.cc").read_text()
+    assert (BUILD / "ringcheck-portable").read_bytes().count(prover) == 1
+
+
+def test_the_binary_proves_by_induction_in_a_bare_root(root):
+    ring = "pull-credits.ring", "-DSLOTS=128", "-DDEPTH=256", "-DMESSAGES=any", "--json", "--workers=1"
+    bare, usual = (json.loads(run(*program, "check", *ring, cwd=local.EXAMPLES))
+                   for program in (ringcheck_in(root), [BUILD / "ringcheck"]))
+    assert bare.items() >= {"verdict": "safe", "method": "induction", "induction": usual["induction"]}.items()

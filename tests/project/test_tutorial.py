@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import local
 
-PORT = os.environ.get("TUTORIAL_PORT", "28100")  # scripts/test runs this file twice at once.
+PORT = int(os.environ.get("TUTORIAL_PORT", 28100))  # scripts/test runs this file twice at once.
 ROOT = local.BENCH.parent
 BLOCK = re.compile(r"^```(\w+)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 

@@ -287,6 +287,21 @@ FailureTheme theme_of_orphans() {
           {"close(q);", "close(q); send(side, 0);", "note(poll(q));", "await (failed(q));", "reset(q);"}};
 }
 
+// The reader needs no error of its own for the copy of a read to be denied.
+FailureTheme theme_of_resent_reads() {
+  FailureTheme theme = theme_of_orphans();
+  theme.faults = {"loss = 1;", "link_failures = 1;", "loss = 1; link_failures = 1;", "nic_failures = 1;"};
+  theme.errors = {"note(poll(q)); send(side, 0);", "note(poll(q)); write(q, b.y, 2);", "note(poll(q));"};
+  return theme;
+}
+
+FailureTheme with_ignored_closes(FailureTheme theme) {
+  for (std::string& faults : theme.faults) faults += " dead_close = ignored;";
+  theme.on_b.insert(theme.on_b.end(), {"close(q); send(side, 1); note(y);", "await (failed(q)); close(q);",
+                                       "await (failed(q)); close(q); note(has_notice(q)); note(x);"});
+  return theme;
+}
+
 // An atomic runs after its responder's reset, among the words of two connections.
 FailureTheme theme_of_parted_atomics() {
   return {{"reuse = fresh;", "reuse = fresh;", "reuse = fresh; placement = any;"},
@@ -354,6 +369,11 @@ Variant variant_on(const FailureTheme& theme, uint64_t seed) {
 }  // namespace
 
 Variant random_failure(uint64_t seed) { return variant_on(failure_theme_of(seed), seed); }
+
+Variant random_unheeded_run(uint64_t seed) {
+  return variant_on(
+      seed % 2 == 0 ? theme_of_resent_reads() : with_ignored_closes(theme_of_deaths(seed / 2 % 5)), seed);
+}
 
 Variant random_late_run(uint64_t seed) {
   const FailureTheme of_results = failure_theme_of(1);

@@ -11,4 +11,7 @@ Variant random_failure(uint64_t seed);
 // Likewise, where a dead adapter still serves, a result follows a time-out, or a read outlives its request.
 Variant random_late_run(uint64_t seed);
 
+// A read is sent again and its copy meets a `revoke`, or a dead adapter ignores a `close`.
+Variant random_unheeded_run(uint64_t seed);
+
 }  // namespace ringcheck

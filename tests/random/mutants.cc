@@ -1,6 +1,8 @@
 #include "random/mutants.h"
 
 #include <boost/algorithm/string.hpp>
+#include <filesystem>
+#include <set>
 
 #include "base/error.h"
 #include "language/frontend.h"
@@ -103,6 +105,23 @@ Variant mutant_of_protocol(uint64_t seed) {
     if (is_valid(variant)) {
       return variant;
     }
+  }
+}
+
+Variant mutant_of_outsider(uint64_t seed) {
+  std::set<std::filesystem::path> rings;
+  for (const auto& file : std::filesystem::directory_iterator(RINGCHECK_SOURCE_DIR "/bench/outsider")) {
+    if (file.path().extension() == ".ring") rings.insert(file.path());
+  }
+  const Variant original = load_variant(std::next(rings.begin(), seed % rings.size())->string());
+  for (std::mt19937_64 dice(seed);;) {
+    Variant variant = mutated(original, dice);
+    if (dice() % 8 != 0) variant.defines["SLOTS"] = std::to_string(1 + dice() % 2);
+    variant.defines["MESSAGES"] = std::to_string(2 + dice() % 2);
+    variant.defines["BUG"] = dice() % 4 == 0 ? "true" : "false";
+    const auto [from, to] = kProtocolEdits[dice() % kProtocolEdits.size()];
+    boost::replace_first(variant.files[0].text, from, to);
+    if (is_valid(variant)) return variant;
   }
 }
 

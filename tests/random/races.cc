@@ -324,13 +324,28 @@ Rivals unplanned_rivals(Dice& dice, int& covers) {
   return rivals;
 }
 
-}  // namespace
+// The second write has the reader's view, so only the order of the two can tell.
+Rivals reconnecting_rivals(Dice& dice) {
+  const std::string ends =
+      dice.one_of({"reset(p);", "reset(p);", "close(p); reset(p);", "close(p); settle(p); reset(p);",
+                   "settle(p); reset(p);", "reset(p); settle(p);", "settle(q); reset(p);"});
+  const bool reader_resets = dice.chance(25);
+  const bool resets_first = dice.chance(50);
+  return {.writer = fill(
+              "$1 write(p, b.flag, 1, signaled = true); if (poll(p) != OK) { return; } $2 $3 send(r, 0); "
+              "recv(r); $4 write(p, b.flag, 2); flush(p, signaled = true); poll(p);",
+              {dice.maybe(30, "write(p, b.m[0], 1);"),
+               dice.one_of({"", "k = head;", "k = head; flush(p, signaled = true); poll(p);"}),
+               resets_first ? "reset(p);" : "", resets_first ? "" : "reset(p);"}),
+          .reader = fill(dice.one_of({"$1 $2", "$1 $2", "$2 $1", "await (m[2] != 0); $2 $1"}),
+                         {"await (flag != 0); write(c, a.head, 1);",
+                          reader_resets ? fill("recv(r); $1 send(r, 0);", {ends}) : ""}),
+          .other = reader_resets ? "m[2] = 1;" : fill("recv(r); $1 m[2] = 1; send(r, 0);", {ends}),
+          .last_word = "flag",
+          .settings = "reuse = fresh;"};
+}
 
-Variant random_races(uint64_t seed) {
-  Dice dice(seed);
-  int covers = 0;
-  Rivals rivals = dice.one_of({any_rivals, rivals_for_a_value, rivals_for_an_order, rivals_at_a_limit,
-                               unplanned_rivals})(dice, covers);
+Variant variant_of(Rivals rivals, Dice& dice, int covers) {
   if (rivals.has_two_readers) rivals.other.insert(0, "deliver(t, 1);");
   if (!rivals.last_word.empty()) {
     rivals.writer += "flush(r, signaled = true); poll(r); write(r, b.over, true);";
@@ -362,6 +377,22 @@ Variant random_races(uint64_t seed) {
        rivals.is_watched ? "invariant b.flag != 0 || b.m[0] != 2;\n" : "",
        rivals.delivers_last ? "process" : "service"});
   return {{{"random.ring", generator::with_permit(text)}}, {}};
+}
+
+}  // namespace
+
+Variant random_races(uint64_t seed) {
+  Dice dice(seed);
+  int covers = 0;
+  Rivals rivals = dice.one_of({any_rivals, rivals_for_a_value, rivals_for_an_order, rivals_at_a_limit,
+                               unplanned_rivals})(dice, covers);
+  return variant_of(std::move(rivals), dice, covers);
+}
+
+Variant random_reconnections(uint64_t seed) {
+  Dice dice(seed);
+  Rivals rivals = reconnecting_rivals(dice);
+  return variant_of(std::move(rivals), dice, 0);
 }
 
 Variant random_marked_edges(uint64_t seed) {

@@ -108,7 +108,7 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "write(q, b.x, 1); reset(q);", "outlives 2^23"},
         std::array{"", "write(q, b.x, 1); reset(q);", "numbers of retransmitted copies"},
-        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "once its end is closed"},
+        std::array{"nic_failures = 1;", "write(q, b.x, 1); close(q);", "once its end is closed"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));
@@ -162,6 +162,11 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
     EXPECT_THAT(assumed_of(two_hosts_with(settings, code)), Not(HasSubstr(phrase)));
     EXPECT_THAT(assumed_of(two_hosts_with(fault + settings, "write(q, b.x, 1);")), Not(HasSubstr(phrase)));
   }
+  // Under `srd`, a dead adapter's requests stop only in the traces of older fabrics.
+  Program dying = two_hosts_with("nic_failures = 1; transport = srd;", look);
+  EXPECT_THAT(assumed_of(dying), Not(HasSubstr("no `OK` completion")));
+  dying.old.death_ends_service = true;
+  EXPECT_THAT(assumed_of(dying), HasSubstr("no `OK` completion"));
   EXPECT_THAT(assumed_of(two_hosts_with("", "read(q, b.x, y); close(q); y = 1; poll(q); assert(y < 2);")),
               Not(HasSubstr("no `OK` completion")));
 }

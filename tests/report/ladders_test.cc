@@ -52,5 +52,21 @@ TEST(Ladders, ARowIsComparedWithTheWholeLadderOfTheNightBefore) {
   EXPECT_EQ(night.rows.at(0).job_before, "2");
 }
 
+TEST(Ladders, OnlyItsMethodSaysThatARungIsByInduction) {
+  const auto night_of = [](const char* method) {
+    Night night;
+    judge_night(night, {rung_job(1, "l", 3, {{"method", method}, {"states", 0}})}, {}, false, {});
+    return night;
+  };
+  const auto text = [](const Night& night) { return night_text(night, {}, true); };
+  for (const auto& shown :
+       std::vector<std::function<std::string(const Night&)>>{text, night_html, night_junit}) {
+    EXPECT_THAT(shown(night_of("induction")), testing::HasSubstr("by induction"));
+    EXPECT_THAT(shown(night_of("proof")), testing::Not(testing::HasSubstr("by induction")));
+  }
+  const Night night = night_of("induction");
+  EXPECT_EQ(row_json(night, night.rows.at(0)).at("ladder").at("rungs").at(0).at("method"), "induction");
+}
+
 }  // namespace
 }  // namespace ringcheck

@@ -1,4 +1,4 @@
-add_library(rc_model_fleet STATIC model_fleet.cc)
+add_library(rc_model_fleet STATIC model_fleet.cc model_cells.cc)
 target_include_directories(rc_model_fleet PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rc_model_fleet PUBLIC rc_scheduler rc_cells)
 

@@ -43,9 +43,26 @@ TEST_F(Costs, WorkThatWasLostDoesNotMakeAStateSeemDearer) {
   EXPECT_THAT(scheduler->status(job)->outlook, testing::HasSubstr("at least 16 min"));
 }
 
+TEST_F(Costs, TheSearchForFairCyclesShowsItsStates) {
+  add_workers({4});
+  submit();
+  task().cycle_states = 12'345;
+  reach({.phase = MemberPhase::kSearching});
+  EXPECT_THAT(scheduler->status(job)->outlook, testing::HasSubstr("12,345 states for a fair cycle"));
+}
+
+TEST_F(Costs, ARunningJobSaysWhereItsStatesComeFrom) {
+  add_workers({4});
+  submit();
+  task().sources = "tail (memory, 2.5 times)";
+  reach({.phase = MemberPhase::kSearching});
+  EXPECT_THAT(scheduler->status(job)->outlook,
+              testing::EndsWith(". Its first states come most from tail (memory, 2.5 times)."));
+}
+
 TEST_F(Costs, TheProgressOfCellsCorrectsAnEstimateOfEitherKind) {
   add_workers({4});
-  for (const auto& [expected, time] : {std::pair(2'000'000, "11 min 40 s"), {900'000'000, "25 min 0 s"}}) {
+  for (const auto& [expected, time] : {std::pair(2'000'000, "17 min 11 s"), {900'000'000, "51 min 40 s"}}) {
     submit();
     go_on({.expected_states = static_cast<uint64_t>(expected)});
     task().outgrown = true;

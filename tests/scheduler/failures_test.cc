@@ -246,6 +246,22 @@ TEST_F(Room, TheLongestWalkOutlastsTheGroupAndTheSchedulerButNotAFailedReplay) {
   EXPECT_THAT(assignment.walk, testing::IsEmpty());
 }
 
+TEST_F(Room, AHuntsNextGroupGetsItsLatestSeeds) {
+  add_workers({4});
+  submit();
+  const auto close = [&](uint8_t seeds) {
+    reach({.phase = MemberPhase::kSearching, .by = SearchBy::kRuns, .closed_levels = seeds, .walk = {seeds}});
+  };
+  close(3);
+  close(5);
+  close(4);
+  add_workers({4});
+  scheduler->closed(1);
+  reports.erase(1);
+  run_for(5000);
+  EXPECT_THAT(assignment.walk, testing::ElementsAre(5));
+}
+
 TEST_F(Room, AJobThatHasFoundItsViolationWaitsForAsManyWorkersAsItHad) {
   add_workers({4});
   submit();
@@ -287,7 +303,7 @@ TEST_F(Room, TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk) {
 TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
   add_workers({4, 2});
   submit();
-  reach({.by = SearchBy::kStretches});
+  reach({.by = SearchBy::kCells});
   reach({.group_memory_bytes = uint64_t{5} << 30});
   while (scheduler->status(job)->workers < 2) run_out_of_room();
   while (scheduler->status(job)->workers == 2) run_out_of_room();
@@ -295,7 +311,7 @@ TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
   EXPECT_THAT(worker(1).jobs, testing::ElementsAre(job));
 }
 
-TEST(Crowding, AProofThatHadNeighboursAmongItsStretchesIsNotFoundTooLarge) {
+TEST(Crowding, AProofThatHadNeighboursAmongItsCellsIsNotFoundTooLarge) {
   ModelFleet fleet(1);
   const JobId job = fleet.submit({.states = 1e9, .messages = 1000});
   ModelJob& proof = fleet.searches[job].job;

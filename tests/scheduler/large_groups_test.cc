@@ -33,13 +33,29 @@ TEST(LongProof, SharesItsWorkersWithTheNextAndLosesNothing) {
 
 TEST(LongProof, ThatGainsNothingFromItsWorkersGivesThemToOneThatDoesThoughItWillEndLast) {
   ModelFleet fleet(100);
-  ModelJob narrow = long_proof();
+  ModelJob proof = long_proof();
+  proof.by_cells = true;
+  ModelJob narrow = proof;
   narrow.most_cores = 4;
   const JobId chain = fleet.submit(narrow);
-  const JobId other = fleet.submit(long_proof());
+  const JobId other = fleet.submit(proof);
   fleet.run_for(30);
   EXPECT_THAT(fleet.searches[chain].active, testing::AllOf(testing::Ge(4), testing::Le(8)));
   EXPECT_EQ(fleet.searches[chain].active + fleet.searches[other].active, 100);
+}
+
+TEST(LongProof, ThatFeedsUnderAThirdOfItsWorkersGivesSomeToOneThatHasItsEqualShare) {
+  ModelFleet fleet(200);
+  ModelJob proof = long_proof();
+  proof.by_cells = true;
+  proof.states *= 10;
+  ModelJob narrow = proof;
+  narrow.most_cores = 30;
+  const JobId chain = fleet.submit(narrow);
+  const JobId other = fleet.submit(proof);
+  fleet.run_for(60);
+  EXPECT_THAT(fleet.searches[chain].active, testing::AllOf(testing::Ge(30), testing::Le(60)));
+  EXPECT_EQ(fleet.searches[chain].active + fleet.searches[other].active, 200);
 }
 
 TEST(LongProof, WithFewMessagesEndsBeforeOneThatCanUseAnyNumberOfWorkers) {
@@ -85,7 +101,7 @@ class ScriptedProof : public Scripted {
     add_workers({4, 4, 4, 4});
     submit();
     task().outgrown = true;
-    reach({.phase = MemberPhase::kSearching, .by = SearchBy::kStretches, .width = 9, .useful_members = 4});
+    reach({.phase = MemberPhase::kSearching, .by = SearchBy::kRuns, .width = 9, .useful_members = 4});
   }
 };
 
@@ -99,13 +115,18 @@ TEST_F(ScriptedProof, LeavesItsSparesWhenItEnds) {
   EXPECT_EQ(assignment.members.size(), 1);
 }
 
-TEST_F(ScriptedProof, DoesNotComeToNeedTheMemoryThatItsSparesFill) {
+TEST_F(ScriptedProof, ByCellsKeepsItsGroupOnlyForAnotherInAnyOrder) {
   grow();
-  reports[1].tasks.at(0).status.group_memory_bytes = uint64_t{8} << 30;
-  run_for(500);
-  go_on();
-  run_for(500);
-  EXPECT_EQ(assignment.members.size(), 1);
+  for (const bool in_any_order : {true, false}) {
+    TaskReport& leader = reports[1].tasks.at(0);
+    leader.compiled = true;
+    leader.status = {
+        .phase = MemberPhase::kSearching, .by = SearchBy::kCells, .width = 9, .useful_members = 4};
+    run_for(500);
+    ASSERT_EQ(assignment.members.size(), 4);
+    go_on({.next_in_any_order = in_any_order});
+    EXPECT_EQ(assignment.members.size(), in_any_order ? 4 : 1);
+  }
 }
 
 class AbridgedGroups : public testing::Test {

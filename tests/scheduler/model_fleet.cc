@@ -13,7 +13,6 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr int64_t kStepMs = 50;
 constexpr double kSavedStatesPerSecond = 1.5e7;  // To or from one worker's disk.
 constexpr double kSavedBytesPerState = 12;
 constexpr double kPeerCostS = 100e-6;      // For each level.
@@ -356,6 +355,7 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
     ++search.moves;
   }
   double cores = 0;
+  std::map<MemberId, double> cores_of;
   for (const Peer& peer : group.peers) {
     Node& node = nodes[processes_.at(peer.worker)];
     const auto run = node.tasks.find(search.spec.id);
@@ -364,16 +364,18 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
     node.logs.insert(search.spec.id);
     double weights = 0;
     for (const auto& [other, task] : node.tasks) weights += weight_of(task);
-    if (std::ranges::count(group.assignment.leaving, peer.member) == 0)
-      cores += node.speed * weight_of(run->second) / weights / (now_ms_ < run->second.optimised_ms ? 2 : 1);
+    if (std::ranges::count(group.assignment.leaving, peer.member) > 0) continue;
+    cores += cores_of[peer.member] =
+        node.speed * weight_of(run->second) / weights / (now_ms_ < run->second.optimised_ms ? 2 : 1);
   }
+  if (job.bytes_per_state > 0) cores = search_cells(search, cores_of);
   search.spread.add({kStepMs, cores * kStepMs, std::min(cores, job.most_cores) * kStepMs}, 10'000);
   cores = std::min(cores, job.most_cores);
   const double messages_left = job.messages * (1 - search.states / job.states);
   const double gained = std::min(job.states - search.states, cores * job.states_per_second * kStepMs / 1000);
   search.states += gained;
   search.searched += gained;
-  status.by = job.by_cells ? SearchBy::kCells : SearchBy::kStretches;
+  status.by = job.by_cells ? SearchBy::kCells : SearchBy::kRuns;
   status.phase = search.states < job.states ? MemberPhase::kSearching : MemberPhase::kFinished;
   status.states = static_cast<uint64_t>(search.states);
   status.level = status.closed_levels = static_cast<uint32_t>(job.messages - messages_left);
@@ -382,7 +384,8 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   status.useful_members = static_cast<uint32_t>(
       std::max({1.0, std::min(messages_left / 3, status.ahead_s), std::min(messages_left, cores)}));
   status.useful_members = std::min(status.useful_members, search.spread.most_members());
-  status.released = static_cast<double>(now_ms_ - search.regrouped_ms) < 1000 * job.stretch_s
+  if (job.bytes_per_state > 0) describe_cells(search);
+  status.released = static_cast<double>(now_ms_ - search.regrouped_ms) < 1000 * job.linger_s
                         ? std::vector<MemberId>()
                         : group.assignment.leaving;
   if (status.phase == MemberPhase::kFinished) nodes[leader].results.insert(search.spec.id);
@@ -495,8 +498,9 @@ Report ModelFleet::report_of(size_t index) {
       told.activities[Activity::kSearching] =
           static_cast<uint64_t>(1e6 * search.searched / search.job.states_per_second);
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
-    told.outgrown =
-        told.trial && static_cast<double>(told.status.states) >= std::min(1e6, search.job.states_per_second);
+    told.outgrown = told.trial &&
+                    (static_cast<double>(told.status.states) >= std::min(1e6, search.job.states_per_second) ||
+                     (search.job.lead_in_s > 0 && run.spent_ms > 1000));
     if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
       for (const Peer& peer : group.peers) {
         const size_t other = processes_.at(peer.worker);

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "cells/leader/spread.h"
 #include "scheduler/scheduler.h"
-#include "stretch/dealer/spread.h"
 
 namespace ringcheck::fleet {
 
@@ -27,21 +27,26 @@ struct ModelJob {
   bool deadlocked = false;           // Its members all wait, until they are started afresh.
   bool lopsided = false;             // The same, for want of room.
   bool unsavable = false;            // Its checkpoints do not fit on its disks.
-  bool is_long = false;              // Or else by stretches.
+  bool is_long = false;              // As in MemberStatus.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
-  double messages = 0;               // If it has any, it goes by stretches,
+  double messages = 0;               // If it has any, it goes in no order,
   double most_cores = 1e9;           // and keeps so many busy.
   int64_t max_ms = 0;                // As in TimeLimits.
   JobId weakens = 0;                 // As in JobSpec.
   bool is_wide = false;              // Its levels form a hill, and its sweep line moves only near the top.
-  double stretch_s = 1;              // For so long a member that is told to leave goes on.
-  bool by_cells = false;             // Or else by stretches.
+  double linger_s = 1;               // For so long a member that is told to leave goes on.
+  bool by_cells = false;             // Or else it is a hunt, whose members hold nothing.
   double expected_states = 0;        // As in JobResult. Only a scheduler that starts later learns of it.
+  // These are for cells.
+  double bytes_per_state = 0;  // Of those that are live.
+  double lead_in_s = 0;        // Its opening and smaller sizes, which only the leader works on.
+  double progress_power = 1;   // Its states grow as this power of its progress.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {
  public:
   static constexpr double kStatesPerWorker = 2e8;  // In memory.
+  static constexpr int64_t kStepMs = 50;
 
   struct Task {
     MemberId member = 0;
@@ -83,10 +88,14 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     double saved = 0;     // The states of its last checkpoint.
     double unsaved_s = 0;
     double pause_s = 0;
-    stretch::Spread spread;
+    cells::Spread spread;
     int64_t regrouped_ms = 0;
     Assignment assignment;               // The one in effect.
     std::map<MemberId, size_t> members;  // With the node of each.
+    std::map<MemberId, double> held;     // By cells: the states that each has searched.
+    size_t first_members = 1;            // Likewise: of its epoch.
+    double most_ahead_s = 0;
+    double cost_error = 1;  // Of what its leader says that a state costs.
     size_t active = 0;
     size_t peak_members = 0;
     uint32_t rewinds = 0;
@@ -142,6 +151,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   void obey(Node& node, const ToWorker& order);
   void advance(JobId id, const Group& group, size_t leader);
   void deal(Search& search, const Group& group, size_t leader);
+  double search_cells(Search& search, const std::map<MemberId, double>& cores);
+  void describe_cells(Search& search);
   void regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members);
   void checkpoint(Search& search, const Assignment& assignment);
   double pace_of(Search& search);

@@ -73,7 +73,7 @@ std::vector<ModelJob> night_of_rings(int count, double fewest, double most, std:
   return jobs;
 }
 
-// The same, as proofs by stretches.
+// The same, as proofs in no order whose members leave for nothing.
 std::vector<ModelJob> night_of_proofs(int count, double fewest, double most, std::mt19937& random) {
   std::vector<ModelJob> jobs = night_of_rings(count, fewest, most, random);
   for (ModelJob& job : jobs) job.messages = std::max(64.0, job.levels / 6);
@@ -103,7 +103,7 @@ std::vector<ModelJob> mixed_night(int count, double fewest, double most, std::mt
   return jobs;
 }
 
-// As bench/real-night: wide jobs of 3 to 25 us a state, of which a fifth go by stretches.
+// As bench/real-night: wide jobs of 3 to 25 us a state, of which a fifth go in no order.
 std::vector<ModelJob> real_night(int count, double fewest, double most, std::mt19937& random) {
   std::vector<ModelJob> jobs = uneven_night(count, fewest, most, random);
   std::uniform_real_distribution<> uniform;
@@ -124,6 +124,25 @@ std::vector<ModelJob> estimated_night(int count, double fewest, double most, std
   std::vector<ModelJob> jobs = real_night(count, fewest, most, random);
   for (ModelJob& job : jobs)
     job.expected_states = job.states * std::pow(3, std::normal_distribution<>(0, 1.2)(random));
+  return jobs;
+}
+
+// As bench/real-night by cells: the largest jobs have the cheapest states, and estimates are often far off.
+std::vector<ModelJob> night_of_cells(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = uneven_night(count, fewest, most, random);
+  std::uniform_real_distribution<> uniform;
+  for (ModelJob& job : jobs) {
+    job = {.states = job.states,
+           .user = job.user,
+           .live_share = 0.3 + 0.7 * uniform(random),
+           .states_per_second = 1e6 / 2 / std::pow(job.states > 1e9 ? 3 : 16, uniform(random)),
+           .messages = 20 + 80 * uniform(random),
+           .by_cells = true,
+           .expected_states = job.states * std::exp(std::normal_distribution<>(0, 2)(random)),
+           .bytes_per_state = 60 + 40 * uniform(random),
+           .lead_in_s = 2 + 7 * uniform(random),
+           .progress_power = 1.2 + 1.3 * uniform(random)};
+  }
   return jobs;
 }
 
@@ -156,6 +175,7 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
                     : night.name.starts_with("chains")    ? night_of_chains
                     : night.name.starts_with("real")      ? real_night
                     : night.name.starts_with("estimated") ? estimated_night
+                    : night.name.starts_with("cells")     ? night_of_cells
                     : night.name.starts_with("mixed")     ? mixed_night
                                                           : uneven_night;
   std::vector<ModelJob> jobs =
@@ -172,7 +192,7 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
   fleet.overflow = 3.3;
   fleet.logs_every_level = false;
   fleet.moved_states_per_second = 3.1e6;
-  fleet.compile_ms = 100;
+  fleet.compile_ms = night.name.starts_with("cells") ? 300 : 100;
   for (size_t node = 5; night.trouble == Trouble::kSlowWorkers && node < night.workers; node += 24)
     fleet.nodes[node].speed = 0.1;
   for (const ModelJob& job : jobs) fleet.submit(job);
@@ -255,6 +275,8 @@ int main(int count, char** arguments) {
       {"real-1000", 1000, 150, 1e6, 4e9},
       {"estimated-128", 128, 19, 1e6, 3e9},
       {"estimated-1000", 1000, 150, 1e6, 4e9},
+      {"cells-128", 128, 19, 1e6, 4e9},
+      {"cells-1000", 1000, 150, 1e6, 5e9},
       {"proofs-5000", 5000, 300},
       {"proofs-many", 5000, 3000, 1e6, 5e8}};
   fmt::print(

@@ -76,10 +76,10 @@ TEST(Placement, AnEstimateSharesOutTheWorkersFromTheStart) {
               HasSubstr("suggest about 2,000,000,000 states, which would take"));
 }
 
-TEST(Placement, NewcomersDoNotCostAProofWithLongStretchesItsGroup) {
+TEST(Placement, NewcomersDoNotCostAHuntWithLongRunsItsGroup) {
   ModelFleet fleet(32);
   ModelJob slow = proof_of(1e9);
-  slow.stretch_s = 1000;
+  slow.linger_s = 1000;
   fleet.submit(slow);
   fleet.submit(proof_of(1e9));
   fleet.run_for(20);
@@ -97,7 +97,7 @@ TEST(Placement, NewcomersDoNotCostAProofWithLongStretchesItsGroup) {
 TEST(Placement, LeaversThatLingerMakeNoMoreLeave) {
   ModelFleet fleet(64);
   ModelJob slow = proof_of(1e9);
-  slow.stretch_s = 1000;
+  slow.linger_s = 1000;
   fleet.submit(slow);
   fleet.run_for(20);
   fleet.submit(proof_of(2e9));
@@ -107,15 +107,27 @@ TEST(Placement, LeaversThatLingerMakeNoMoreLeave) {
 
 TEST(Placement, AProofByCellsGivesUpOnlyTheWorkersThatAnotherNeeds) {
   ModelFleet fleet(32);
-  ModelJob cells = proof_of(5e9);
+  ModelJob cells = proof_of(1e9);
   cells.by_cells = true;
   fleet.submit(cells);
   fleet.run_for(100);
   fleet.submit(proof_of(1e10));
   fleet.run_for(60);
   EXPECT_EQ(fleet.group_of(1).size(), 31);
+}
+
+TEST(Placement, ALongProofByCellsMakesRoomForALatecomerInTheEnd) {
+  ModelFleet fleet(32);
+  ModelJob cells = proof_of(5e9);
+  cells.by_cells = true;
+  fleet.submit(cells);
+  fleet.run_for(100);
+  cells.states = 1e10;
+  fleet.submit(cells);
+  fleet.run_for(60);
+  EXPECT_EQ(fleet.group_of(1).size(), 31);
   fleet.run_for(200);
-  EXPECT_LT(fleet.group_of(1).size(), 24);
+  EXPECT_EQ(fleet.group_of(1).size(), 16);
 }
 
 TEST(Placement, AProofByCellsLosesNoMemberToAJobOfAFewSeconds) {
@@ -128,6 +140,102 @@ TEST(Placement, AProofByCellsLosesNoMemberToAJobOfAFewSeconds) {
   const JobId brief = fleet.submit({.states = 5e5, .states_per_second = 1e5});
   EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[brief].result.has_value(); }, 8));
   EXPECT_EQ(fleet.searches[1].moves, moves);
+}
+
+ModelJob cells_of(double states, double us_a_state) {
+  return {.states = states,
+          .live_share = 0.5,
+          .states_per_second = 1e6 / us_a_state,
+          .messages = 40,
+          .by_cells = true,
+          .bytes_per_state = 70,
+          .lead_in_s = 2,
+          .progress_power = 1.8};
+}
+
+TEST(Placement, AProofByCellsLosesNoMemberToAJobOfHalfAMinute) {
+  ModelFleet fleet(8);
+  fleet.submit(cells_of(1e9, 30));
+  fleet.run_for(400);
+  const JobId brief = fleet.submit({.states = 3e6, .states_per_second = 1e5});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[brief].result.has_value(); }, 42));
+  EXPECT_EQ(fleet.searches[1].rewinds, 0);
+}
+
+TEST(Placement, ProofsThatComeTogetherHandNothingOverHoweverWrongTheirEstimates) {
+  ModelFleet fleet(128);
+  for (int index = 0; index < 8; ++index) {
+    ModelJob job = cells_of(2e8, 10);
+    job.lead_in_s += index;
+    job.expected_states = index % 3 == 2 ? 1e10 : 2e7;
+    fleet.submit(job);
+  }
+  fleet.start_scheduler();
+  ASSERT_TRUE(fleet.finish(175));
+  for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.rewinds, 0) << id;
+}
+
+TEST(Placement, CheapStatesGetTheirWorkersBeforeTheyFillTheirMemory) {
+  ModelFleet fleet(128);
+  fleet.submit(cells_of(1e9, 100));
+  fleet.submit(cells_of(1e9, 100));
+  const JobId cheap = fleet.submit(cells_of(3e9, 2.5));
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[cheap].result.has_value(); }, 130));
+  EXPECT_GT(fleet.searches[1].states, 0);
+  EXPECT_TRUE(fleet.finish(2000));
+}
+
+TEST(Placement, ALatecomerGetsItsShareFromManyEqualProofs) {
+  ModelFleet fleet(128);
+  for (int index = 0; index < 8; ++index) fleet.submit(cells_of(1e9, 30));
+  fleet.run_for(200);
+  const JobId late = fleet.submit(cells_of(1e9, 30));
+  fleet.run_for(200);
+  EXPECT_GE(fleet.group_of(late).size(), 7);
+}
+
+TEST(Placement, FewWorkersWaitForALongLevelWhileAProofCanUseThem) {
+  ModelFleet fleet(128);
+  fleet.submit(cells_of(2e9, 2.5));
+  const JobId proof = fleet.submit(cells_of(1e9, 30));
+  fleet.run_for(16);
+  const JobId levels = fleet.submit(
+      {.states = 1e9, .live_share = 0.01, .levels = 14, .states_per_second = 2e4, .widens = true});
+  fleet.run_for(5);
+  for (int index = 0; index < 4; ++index) fleet.add_node();
+  size_t before = 0;
+  ASSERT_TRUE(fleet.run_until(
+      [&] {
+        if (fleet.group_of(1).size() > 64) before = fleet.group_of(levels).size();
+        return fleet.searches[1].result.has_value();
+      },
+      200));
+  fleet.run_for(1);
+  EXPECT_LE(fleet.group_of(levels).size(), 2 * before);
+  EXPECT_EQ(fleet.group_of(levels).size() + fleet.group_of(proof).size(), 132);
+}
+
+TEST(Placement, TheDearStartOfALapCostsAProofNoMember) {
+  ModelFleet fleet(128);
+  fleet.submit(cells_of(1e9, 100));
+  fleet.submit(cells_of(1e9, 100));
+  ModelJob job = cells_of(1e10, 2.5);
+  job.live_share = 0.1;
+  const JobId cheap = fleet.submit(job);
+  fleet.run_for(120);
+  fleet.searches[cheap].cost_error = 10;
+  fleet.run_for(10);
+  EXPECT_EQ(fleet.searches[cheap].rewinds, 0);
+}
+
+TEST(Placement, ACheapProofTakesFewWorkersBeyondALargeGroupWhileOthersCanUseThem) {
+  ModelFleet fleet(200);
+  for (int index = 0; index < 3; ++index) fleet.submit(cells_of(1e9, 30));
+  const JobId cheap = fleet.submit(cells_of(1e10, 3.5));
+  fleet.run_for(20);
+  for (int index = 0; index < 600; ++index) fleet.add_node();
+  fleet.run_for(5);
+  EXPECT_THAT(fleet.group_of(cheap).size(), testing::AllOf(testing::Gt(250), testing::Lt(400)));
 }
 
 TEST(Placement, ADeepNarrowJobGetsNoMoreWorkersThanShortenItsLevels) {
@@ -227,6 +335,22 @@ TEST(Placement, AStragglerOfAProofByCellsIsReplaced) {
   fleet.searches[job].status.slow = {fleet.nodes[node].tasks[job].member};
   fleet.run_for(10);
   EXPECT_THAT(fleet.group_of(job), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(node))));
+}
+
+TEST(Placement, ALargeProofDoesNotSoonTakeAStragglerBack) {
+  ModelFleet fleet(128);
+  ModelJob cells = proof_of(1e12);
+  cells.by_cells = true;
+  const JobId job = fleet.submit(cells);
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.group_of(job).size() == 128; }, 60));
+  const size_t node = fleet.group_of(job).back();
+  const auto is_member = [&] { return std::ranges::count(fleet.group_of(job), node) > 0; };
+  fleet.nodes[node].speed = 0.1;  // Its own reports show that first.
+  fleet.run_for(2);
+  fleet.searches[job].status.slow = {fleet.nodes[node].tasks[job].member};
+  ASSERT_TRUE(fleet.run_until(std::not_fn(is_member), 30));
+  EXPECT_FALSE(fleet.run_until(is_member, 100));
+  EXPECT_TRUE(fleet.run_until(is_member, 100));
 }
 
 TEST(Placement, AGroupThatCallsManyMembersSlowKeepsThem) {
@@ -424,6 +548,26 @@ TEST(Placement, AFixedSizeIsKeptOrElseAllWorkersAreUsed) {
   EXPECT_EQ(fleet.searches[small].peak_members, 5);
   EXPECT_EQ(fleet.searches[large].peak_members, 3);
   EXPECT_EQ(fleet.searches[greedy].peak_members, 8);
+}
+
+TEST(Placement, AShortJobOfAFixedSizeThatLostItsGroupDoesNotWaitForLongOnes) {
+  ModelFleet fleet(6);
+  for (int i = 0; i < 8; ++i) fleet.submit({.states = 1e10, .live_share = 0.001});
+  fleet.run_for(30);
+  const JobId job = fleet.submit({.states = 1e8, .live_share = 0.1, .workers = 4});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].states > 5e7; }, 30));
+  const std::vector<size_t> group = fleet.group_of(job);
+  for (const size_t node : group) fleet.kill(node);
+  for (const size_t node : group) fleet.restart(node);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].result.has_value(); }, 60));
+  EXPECT_EQ(fleet.searches[job].peak_members, 4);
+}
+
+TEST(Placement, ALevelOfTwoDearStatesGetsTwoWorkers) {
+  ModelFleet fleet(8);
+  const JobId job = fleet.submit({.states = 40, .levels = 20, .states_per_second = 0.5});
+  ASSERT_TRUE(fleet.finish(200));
+  EXPECT_LE(fleet.searches[job].peak_members, 2);
 }
 
 TEST(Placement, AJobTooBigForItsWorkersIsIncomplete) {

@@ -1,6 +1,8 @@
 // Results name their workers, and a revoked worker's work is in none.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "scheduler/scripted.h"
 
 namespace ringcheck::fleet {
@@ -68,7 +70,7 @@ TEST_F(Revoking, AJobWhoseNoteIsLostBeginsAgain) {
     if (has_ended) reports[2].tasks.clear();
     note.clear();
     change_scheduler();
-    if (has_ended) scheduler->receive(2, Finished{job, last.identity, {"safe", ""}, last.saved_names});
+    if (has_ended) scheduler->receive(2, Finished{job, last.identity, {"safe", ""}, last.names_digest});
     run_for(5000);
     EXPECT_EQ(placed.back().start.job->attempt, 1);
     EXPECT_FALSE(saved.contains(job));
@@ -89,6 +91,30 @@ TEST_F(Revoking, MembersThatRestartKeepTheirLogsOnlyIfTheNoteNamesThem) {
     run_for(5000);
     finish();
     EXPECT_TRUE(saved.contains(job));
+  }
+}
+
+// The older note names the first worker, whose logs may since have got the states of the second.
+TEST_F(Revoking, LogsThatWereWrittenUnderALaterNoteAreDeleted) {
+  add_workers({4, 4});
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
+  run_for(300);
+  const uint64_t digest = task().names_digest;
+  const std::string later = note;
+  nlohmann::json older = nlohmann::json::parse(later);
+  older.at("searched_by").erase(1);
+  older.at("names_digests").erase(1);
+  nlohmann::json regrown = nlohmann::json::parse(later);
+  regrown.at("searched_by").at(1).at("name") = "another";
+  regrown.at("names_digests").at(1) = digest + 2;
+  for (const std::string& stored : {later, older.dump(), regrown.dump()}) {
+    scheduler.emplace(StoredFleet{.token = ++token, .jobs = {{*placed.back().start.job, stored}}}, *this,
+                      *this);
+    reports[1] = {.logs = {job}};
+    Hello hello = hello_of(1);
+    hello.names_digests = {{job, digest}};
+    scheduler->receive(1, hello);
+    EXPECT_EQ(reports[1].logs.empty(), stored != later);
   }
 }
 

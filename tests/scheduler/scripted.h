@@ -32,7 +32,7 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
       assignment = assign->group->assignment;
       tasks.at(0).term = assignment.term;
       tasks.at(0).group_size = 1;
-      tasks.at(0).saved_names = assign->group->saved_names;
+      tasks.at(0).names_digest = assign->group->names_digest;
       tasks.at(0).leader = tasks.at(0).trial = tasks.at(0).guest = true;
     } else {
       tasks.clear();

@@ -108,7 +108,7 @@ class Swarm final : private net::LinkHandler {
     worker.due_ms = worker.reported_ms + kLeaderBeatMs;
     report.outgrown = report.trial && worked_ms >= kTrialMs;
     status.phase = MemberPhase::kSearching;
-    status.by = SearchBy::kStretches;
+    status.by = SearchBy::kRuns;
     status.term = report.term;
     status.states = worked_ms * kStatesPerMs;
     status.states_per_second = 1000.0 * kStatesPerMs * report.group_size;
@@ -118,7 +118,7 @@ class Swarm final : private net::LinkHandler {
     if (worked_ms < kWorkMs || std::exchange(task.is_finished, true)) return;
     const Result result = make_result_without_compiling(task.variant, {"a stand-in ran it", status.states});
     send(worker.link,
-         Finished{report.job, report.identity, {result.json, "", result.gist}, report.saved_names});
+         Finished{report.job, report.identity, {result.json, "", result.gist}, report.names_digest});
   }
 
   void hear(net::LinkId link, Worker& worker, const Beat& beat) {
@@ -155,7 +155,7 @@ class Swarm final : private net::LinkHandler {
       report.leader = group.assignment.leader == report.member;
       report.trial = group.trial;
       report.guest = assign->guest;
-      report.saved_names = group.saved_names;
+      report.names_digest = group.names_digest;
       report.status.released = group.assignment.leaving;
     } else if (const auto* stop = std::get_if<Stop>(&order)) {
       worker.tasks.erase(stop->job);

@@ -352,10 +352,9 @@ int bench(int argc, char** argv) {
   app.add_option("--recruit-s", options.recruit_s,
                  "Start on one member; others join so long after it wants them");
   app.add_option("--seed", options.seed);
-  app.add_flag("--proof", options.config.limits.any_order,
-               "With a proof's reductions, and by stretches if long");
+  app.add_flag("--proof", options.config.limits.any_order, "With a proof's reductions, and by cells");
   app.add_option("--long-progress", tuning.long_progress);
-  app.add_option("--stretch-us", tuning.stretch_us);
+  app.add_option("--range-us", tuning.range_us);
   bool is_careful = false;
   app.add_flag("--careful", is_careful, "As after a false alarm");
   CLI11_PARSE(app, argc, argv);

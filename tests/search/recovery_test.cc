@@ -1,6 +1,5 @@
 // One fault at a time, and how far back it sends the search.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
@@ -434,8 +433,7 @@ TEST_F(Recovery, RetiredSegmentsLeaveTheDisk) {
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
-// An expected failure: journal/last-checkpoint-of-levels.md.
-TEST(KnownIssue, TheLastCheckpointOfLevelsStaysUntilTheNextIsWhole) {
+TEST(Runs, TheLastCheckpointOfLevelsStaysUntilTheNextIsWhole) {
   MemberConfig config = small_config();
   config.disk_bytes = 400'000;
   config.tuning.partitions = 64;
@@ -449,16 +447,16 @@ TEST(KnownIssue, TheLastCheckpointOfLevelsStaysUntilTheNextIsWhole) {
   group.assign();
   bool is_gone = false;
   group.run_until([&] { return is_gone = files_named(disk, "catalog") == 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_gone) << "it went first", "it went first");
+  EXPECT_FALSE(is_gone);
 }
 
 // Nothing is retired here, and the logs with their copies outgrow two disks several times over.
-TEST(Attrition, AGroupThatGetsWhatItAsksForKeepsARecentCheckpoint) {
+void lose_five_members_on_small_disks(uint64_t seed) {
   const LanesOptions lanes{.lanes = 3, .length = 40, .progress_lanes = 0};
   MemberConfig config = small_config();
   config.disk_bytes = 400'000;
   config.tuning.partitions = 64;
-  TestGroup group(lanes_model(lanes), config);
+  TestGroup group(lanes_model(lanes), config, seed);
   group.add_members(2);
   group.assign();
   for (uint32_t level = 1; level <= 100; ++level) {
@@ -477,6 +475,13 @@ TEST(Attrition, AGroupThatGetsWhatItAsksForKeepsARecentCheckpoint) {
   }
   EXPECT_THAT(group.assignment.members.size(), testing::AllOf(testing::Ge(6), testing::Le(12)));
   expect_same_answer(group.finish(), on_one_thread(lanes));
+}
+
+TEST(Attrition, AGroupThatGetsWhatItAsksForKeepsARecentCheckpoint) { lose_five_members_on_small_disks(1); }
+
+// In these, a loss comes while the next checkpoint is being written beside a last one that fills the disks.
+TEST(Attrition, NoLossFindsAGroupBetweenTwoCheckpoints) {
+  for (const uint64_t seed : {22, 25, 27}) lose_five_members_on_small_disks(seed);
 }
 
 TEST_F(Recovery, AFullDiskCostsNoOtherMemberItsLastSoundCheckpoint) {

@@ -142,6 +142,7 @@ class TestGroup {
   MemberId any_member() { return assignment.members[random() % assignment.members.size()]; }
   void pause(MemberId id, uint64_t time_us) { nodes_.at(id)->asleep_until_us = now_us + time_us; }
   void spend(uint64_t time_us) { working_->clock_us += time_us; }  // Within a member's work().
+  MemberId working() const { return working_->id; }                // Likewise.
   void slow_down(MemberId id, uint32_t times) { nodes_.at(id)->slowness = times; }
 
   std::mt19937_64 random;

@@ -1,6 +1,5 @@
 // A trace is the same however the job was searched, and whatever is lost while it is walked.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
@@ -167,22 +166,34 @@ TEST(Tracing, ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain) {
   std::vector<uint8_t> walk;
   ASSERT_FALSE(walk_after_total_loss(late_peak(), 4, true, &walk));
   const std::shared_ptr<const Model> model = lanes_model(late_peak());
-  SearchOutcome got = search::leap(*model, calm_config().identity, walk).value();
+  SearchOutcome got = search::leap(*model, calm_config().identity, walk, 0).value();
   const SearchOutcome wanted = on_one_thread(late_peak());
   // Its steps commute, so any order of them is a shortest path.
   EXPECT_TRUE(std::ranges::is_permutation(got.violation.value().path, wanted.violation.value().path));
   got.violation.value().path = wanted.violation.value().path;
   expect_same_answer(got, wanted);
-  EXPECT_FALSE(search::leap(*model, "another job", walk));
+  EXPECT_FALSE(search::leap(*model, "another job", walk, 0));
 }
 
-// An expected failure: journal/bugs/050-62-reboot-in-the-walk-back.md.
-TEST(Tracing, KnownIssueALeapEndsAWalkOfOverAThousandLevels) {
+TEST(Tracing, ALeapEndsAWalkOfOverAThousandLevels) {
   const LanesOptions deep{.lanes = 2, .length = 520, .violation_at = {{515, 515}}};
   std::vector<uint8_t> walk;
   ASSERT_FALSE(walk_after_total_loss(deep, 4, true, &walk));
-  const bool has_trace = search::leap(*lanes_model(deep), calm_config().identity, walk).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_trace), "has_trace");
+  const SearchOutcome got = search::leap(*lanes_model(deep), calm_config().identity, walk, 0).value();
+  const SearchOutcome wanted = on_one_thread(deep);
+  EXPECT_TRUE(std::ranges::is_permutation(got.violation.value().path, wanted.violation.value().path));
+  EXPECT_EQ(std::tie(got.states, got.digest, got.depth),
+            std::tie(wanted.states, wanted.digest, wanted.depth));
+}
+
+TEST(Tracing, ALeapEndsAWalkWhoseStateIsTooWideToNote) {
+  const LanesOptions wide{.lanes = 2, .length = 6, .padding_words = 5000, .violation_at = {{4, 4}}};
+  std::vector<uint8_t> walk;
+  walk_after_total_loss(wide, 100, true, &walk);
+  const SearchOutcome got = search::leap(*lanes_model(wide), calm_config().identity, walk, 1 << 20).value();
+  EXPECT_LT(walk.size(), 1000U);
+  EXPECT_TRUE(
+      std::ranges::is_permutation(got.violation.value().path, on_one_thread(wide).violation.value().path));
 }
 
 TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {
@@ -311,6 +322,16 @@ TEST(Tracing, ARunThatNoBeamFindsIsWalkedExactly) {
     EXPECT_THAT(outcome.violation->path, testing::ElementsAre(Needle::kRun, 0, 0, 0, 0));
     EXPECT_EQ(outcome.recoveries, 1);
   }
+}
+
+TEST(Tracing, ALeapFindsARunThatNoBeamDoes) {
+  const Needle needle;
+  search::Knowledge knowledge{.ledger = search::Ledger(0)};
+  for (uint32_t level = 0; level <= 5; ++level)
+    knowledge.ledger.record(level, {{level == 0 ? 1 : Needle::kRuns}});
+  knowledge.ending = {.levels = 6, .trail = {{.level = 5, .state = {5, Needle::kRun ^ (Needle::kRuns - 1)}}}};
+  const auto outcome = search::leap(needle, "job", search::note_of_walk(knowledge, "job"), 1 << 10);
+  EXPECT_THAT(outcome.value().violation.value().path, testing::ElementsAre(Needle::kRun, 0, 0, 0, 0));
 }
 
 // With all that tie from each member, it would hear 1.5 MB.

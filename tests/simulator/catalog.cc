@@ -15,8 +15,8 @@
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
+#include "search/proof/setback.h"
 #include "search/test_group.h"
-#include "stretch/dealer/dealer.h"
 
 namespace ringcheck::simulator {
 namespace {
@@ -84,8 +84,8 @@ const std::vector<Recipe>& recipes() {
   return all;
 }
 
-// So stretches are held against levels, and not against themselves.
-SearchOutcome as_by_stretches(SearchOutcome by_levels, const SearchLimits& limits) {
+// So cells are held against levels, and not against themselves.
+SearchOutcome as_by_cells(SearchOutcome by_levels, const SearchLimits& limits) {
   if (by_levels.verdict != Verdict::kSafe || by_levels.states > limits.max_states ||
       has_reached_stop(limits, by_levels))
     return search::alarm_outcome(search::stops_in(limits, by_levels.coverage));
@@ -109,7 +109,7 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
     return false;
   });
   SearchOutcome outcome = group.finish();
-  if (limits.any_order && progress >= kLongProgress) outcome = as_by_stretches(std::move(outcome), limits);
+  if (limits.any_order && progress >= kLongProgress) outcome = as_by_cells(std::move(outcome), limits);
   if (hunts) {
     StoppedClock clock;
     for (Hunt hunt(model, limits, clock); !hunt.finish(outcome);) {

@@ -14,10 +14,8 @@ namespace ringcheck::simulator {
 namespace {
 
 constexpr uint32_t kLastLevels = 4;
-constexpr std::array kSignsOfAFlip = {"changed in memory", "that the state has no room for",
-                                      "a stretch has not expanded the states that it found"};
-constexpr std::array kFaultsOfMembers = {"a member was lost", "a member has come back",
-                                         "a member has stalled", "another member has led"};
+constexpr std::array kSignsOfAFlip = {"changed in memory", "that the state has no room for"};
+constexpr std::array kFaultsOfMembers = {"a member was lost", "another member has led"};
 
 bool mentions(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
@@ -78,7 +76,7 @@ void Judge::see(Node node, const fleet::Report& report) {
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity})) {
-      if (status.by == SearchBy::kStretches && run.leader) see_line(run);
+      if (status.by == SearchBy::kCells && run.leader) see_line(run);
       reached_[run.job] = std::max(reached_[run.job], status.level);
     }
     if (status.phase == MemberPhase::kSuspended) set_aside_.insert(run.job);
@@ -131,7 +129,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
   const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
   if (const char* event = explained_event_of_cells(line)) return world_.count(event);
-  if (const char* event = explained_event_of_stretches(job, line)) return world_.count(event);
+  if (const char* event = explained_setback_of_cells(job, line)) return world_.count(event);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);
   // What a full disk refuses goes to the overflow, which that fault spares, or else to a little memory.
   const bool may_lack_waypoints = disk_faults_ || small_disks || (full_disks_ && !scenario_.overflows);
@@ -164,6 +162,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
 
 const char* Judge::explained_event_of_cells(const std::string& line) const {
   if (mentions(line, " ends its cells, since ")) return "alarms of cells";
+  if (mentions(line, " has mostly waited for ")) return "waits of cells";
   if (mentions(line, " states by cells, ")) return "large proofs by cells";
   if (line.ends_with("its group has grown")) return "young cells begun again";
   if (line.ends_with(" under a new leader")) return "cells taken over";
@@ -172,24 +171,22 @@ const char* Judge::explained_event_of_cells(const std::string& line) const {
   if (line.ends_with(" states in cells")) return "checkpoints of cells";
   if (mentions(line, " takes up a checkpoint of its cells")) return "cells restored";
   if (line.ends_with("members hand their cells over")) return "cells handed over";
-  if (line.ends_with("a later base has turned up")) return "later bases taken up";
+  if (line.ends_with("a later base has turned up")) return "later checkpoints taken up";
   if (faults_ && line.ends_with("a piece of its base is lost")) return "bases lost";
   if (line.ends_with("a member has gone during a restore")) return "restores of cells begun again";
-  if (scenario_.memory != Memory::kRoomy && line.ends_with(" a member's cells outgrew its memory"))
+  if (scenario_.memory != Memory::kRoomy && line.ends_with(" a member's cells outgrew its memory") &&
+      !mentions(line, " goes on by levels"))
     return "cells out of memory";
   return nullptr;
 }
 
-const char* Judge::explained_event_of_stretches(JobId job, const std::string& line) {
+const char* Judge::explained_setback_of_cells(JobId job, const std::string& line) {
   const bool is_roomy = scenario_.memory == Memory::kRoomy;
   const auto is_cause = [&](std::string_view cause) { return line.ends_with(cause); };
-  if (mentions(line, " ends its proof, since ")) return "alarms of stretches";
-  if (is_cause("a member has a later checkpoint")) return "stretches dealt from a checkpoint";
-  if (faults_ && std::ranges::any_of(kFaultsOfMembers, is_cause)) return "stretches dealt again";
-  if (disk_faults_ && is_cause("its checkpoint cannot be read")) return "damaged checkpoints of stretches";
-  if (!is_roomy && is_cause("stretches outgrew its memory")) return "stretches out of memory";
-  if (mentions(line, " goes on by levels") &&
-      (!is_roomy || scenario_.worker.tuning.most_value_states < SearchTuning().most_value_states)) {
+  if (is_cause("a member has a later checkpoint")) return "later checkpoints taken up";
+  if (faults_ && std::ranges::any_of(kFaultsOfMembers, is_cause)) return "cells begun again";
+  if (disk_faults_ && is_cause("its checkpoint cannot be read")) return "damaged checkpoints of cells";
+  if (mentions(line, " goes on by levels") && !is_roomy) {
     short_of_room_.insert(job);
     return "proofs that went on by levels";
   }
@@ -262,8 +259,7 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
-  if (outcome.unordered && outcome.verdict == Verdict::kSafe)
-    world_.count(scenario_.worker.tuning.most_cell_progress > 0 ? "proofs by cells" : "proofs by stretches");
+  if (outcome.unordered && outcome.verdict == Verdict::kSafe) world_.count("proofs by cells");
   if (const auto& plan = specimen.search_at(stage).plan; plan && plan->name() == "survey")
     world_.count("surveys");
   if (specimen.search_at(stage).limits.work_of_runs != 0) {

@@ -70,7 +70,7 @@ class Judge {
  private:
   const Specimen& specimen_of(JobId job) const { return *scenario_.jobs.at(job - 1).specimen; }
   const char* explained_event_of_cells(const std::string& line) const;
-  const char* explained_event_of_stretches(JobId job, const std::string& line);  // Or null.
+  const char* explained_setback_of_cells(JobId job, const std::string& line);  // Or null.
   void see_line(const fleet::TaskReport& run);
   void see_plan(const std::string& line);
   void see_second_try(JobId job);

@@ -73,7 +73,7 @@ class Machine final : fleet::WorkerHost {
   uint64_t now_us() override;
   uint64_t work_us() override;
   // The judge knows only the trace of the ordinary walk.
-  std::optional<SearchOutcome> leap(const JobSpec&, std::span<const uint8_t>,
+  std::optional<SearchOutcome> leap(const JobSpec&, std::span<const uint8_t>, uint64_t,
                                     const std::stop_token&) override {
     return {};
   }

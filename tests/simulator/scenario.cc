@@ -123,15 +123,16 @@ Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf) {
   return scenario;
 }
 
-Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells, Shelf shelf) {
+Scenario draw_proofs(uint64_t seed, Dice& dice, bool has_small_cells, Shelf shelf) {
   Scenario scenario = draw_scenario(seed, dice, shelf);
   SearchTuning& tuning = scenario.worker.tuning;
   tuning.long_progress = kLongProgress;
-  tuning.stretch_us = spread(dice, 1, 4096);
-  if (dice.chance(10)) tuning.most_value_states = spread(dice, 16, 256);
+  uint64_t range_us = spread(dice, 1, 4096) * scenario.step_us;
+  if (dice.chance(10)) range_us = spread(dice, 16, 256);  // Any value is then too much for one member.
   for (Submission& job : scenario.jobs) job.spec.workers = dice.chance(30) ? 0 : job.spec.workers;
-  if (!by_cells) {
-    tuning.most_cell_progress = 0;
+  if (!has_small_cells) {
+    tuning.range_us = range_us;
+    tuning.message_us = scenario.step_us / 32 + 1;
     return scenario;
   }
   tuning.cell_states = spread(dice, 8, 1024);
@@ -155,8 +156,7 @@ Scenario draw_late_holder(Dice& dice) {
                             .slice_states = 8,
                             .most_lost_us = kSecond,
                             .long_progress = kLongProgress,
-                            .stretch_us = 1,
-                            .most_cell_progress = 0};
+                            .range_us = 60 * kSecond};
   const Specimen& safe_ring = specimen(Shelf::kProofs, 0);
   JobSpec spec = safe_ring.spec;
   spec.id = 1;

@@ -65,10 +65,10 @@ struct Scenario {
 };
 
 Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf = {});
-Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells, Shelf shelf);  // See Options::proofs.
-Scenario draw_late_holder(Dice& dice);                                        // See Options::late_holder.
-Scenario draw_walk(Dice& dice);                                               // See Options::walks.
-Scenario draw_limited(uint64_t seed, Dice& dice);                             // See Options::time_limits.
+Scenario draw_proofs(uint64_t seed, Dice& dice, bool has_small_cells, Shelf shelf);  // See Options::proofs.
+Scenario draw_late_holder(Dice& dice);             // See Options::late_holder.
+Scenario draw_walk(Dice& dice);                    // See Options::walks.
+Scenario draw_limited(uint64_t seed, Dice& dice);  // See Options::time_limits.
 Scenario draw_story(Story story, Dice& dice);
 
 std::string describe(const Scenario& scenario);

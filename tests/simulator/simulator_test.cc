@@ -71,14 +71,15 @@ TEST(Simulator, ALimitOnTimeEndsAJobNoSoonerAndLosesNoViolation) {
   EXPECT_GT(summary.total.counts["jobs explained when their time was up"], 0);
 }
 
-TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
+TEST(Simulator, LongProofsGiveTheAnswersOfLevelsUnderEveryFault) {
   Summary summary = simulate_nights(
       {.first_seed = 1, .seeds = 250, .threads = kThreads, .keep_going = true, .options = {.proofs = true}});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
-  // In these, a checkpoint is replaced while it is being loaded.
-  for (const uint64_t seed : {2666, 3458}) EXPECT_EQ(simulate_night(seed, {.proofs = true}).failure, "");
-  for (const char* what : {"proofs by stretches", "alarms of stretches", "stretches dealt again",
-                           "proofs that went on by levels"}) {
+  // In the first, a bit flips just before a checkpoint. The others once failed in a restore.
+  for (const uint64_t seed : {2361, 2666, 3458})
+    EXPECT_EQ(simulate_night(seed, {.proofs = true}).failure, "");
+  for (const char* what :
+       {"proofs by cells", "alarms of cells", "cells inherited", "proofs that went on by levels"}) {
     EXPECT_GT(summary.total.counts[what], 0) << what;
   }
 }
@@ -126,13 +127,13 @@ TEST(Simulator, ProofsKeepEveryPromiseThroughBlackouts) {
   EXPECT_THAT(summary.failures, testing::IsEmpty());
 }
 
-// A dealer first asks its members what they hold. So only one that comes back late can bring a later
+// A leader first asks its members what they hold. So only one that comes back late can bring a later
 // checkpoint.
 TEST(Simulator, AProofTakesUpALaterCheckpointThatComesBack) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Record night = simulate_night(seed, {.late_holder = true});
     EXPECT_EQ(night.failure, "") << seed;
-    EXPECT_GT(night.counts["stretches dealt from a checkpoint"], 0) << seed;
+    EXPECT_GT(night.counts["later checkpoints taken up"], 0) << seed;
   }
 }
 
@@ -143,7 +144,7 @@ TEST(Simulator, AProofTakesUpALaterCheckpointBesideOtherFaults) {
                                      .keep_going = true,
                                      .options = {.blackouts = true, .late_holder = true}});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
-  EXPECT_GT(summary.total.counts["stretches dealt from a checkpoint"], 0);
+  EXPECT_GT(summary.total.counts["later checkpoints taken up"], 0);
 }
 
 TEST(Simulator, TheEventsOfNightsThatOnceFailedAreMetAgain) {

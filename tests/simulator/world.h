@@ -41,8 +41,8 @@ struct Options {
   // Every night has one broken variant, a fleet that it barely fits, and faults in the walk back.
   bool walks = false;
   bool time_limits = false;  // Jobs have limits on time that they may well reach.
-  bool proofs = false;       // Jobs try a proof, which goes by stretches.
-  bool cells = false;        // With `proofs`, it goes by cells.
+  bool proofs = false;       // Jobs try a long proof.
+  bool cells = false;        // With `proofs`, its cells are small, and ambushes aim at them.
   bool hunts = false;        // With `proofs`, smaller sizes and a hunt come first.
   bool blackouts = false;    // Every strike cuts all power, and the machines come back one by one.
   // One proof has two workers, and both crash late in it. Its leader comes back with an empty disk and begins

@@ -20,8 +20,9 @@ std::optional<bool> hangs(const Program& program, uint64_t most_states) {
   return found.cause == Cause::kNone && !found.undecided_depth ? std::optional(false) : std::nullopt;
 }
 
-NativeComparison compare(const Program& program, const CycleOutcome& literal, uint64_t most_states) {
-  const cycles::Limits limits{.max_states = 4 * most_states};
+NativeComparison compare(const Program& program, const CycleOutcome& literal, uint64_t most_states,
+                         bool by_depth) {
+  const cycles::Limits limits{.max_states = 4 * most_states, .by_depth = by_depth};
   const Starvation small = cycles::find_starvation(program, {}, false, limits);
   if (!small.outcome.trace && !small.outcome.saw_all) return {};
   NativeComparison result{.starves = literal.trace.has_value(),
@@ -55,7 +56,8 @@ NativeComparison compare_native_cycles(const Variant& variant, uint64_t most_sta
   }
   if (!literal.trace && !literal.saw_all) return {};
   try {
-    return compare(program, literal, most_states);
+    NativeComparison by_depth = compare(program, literal, most_states, true);
+    return by_depth.disagreement.empty() ? compare(program, literal, most_states, false) : by_depth;
   } catch (const std::exception& error) {
     return {.starves = literal.trace.has_value(), .disagreement = error.what()};
   }

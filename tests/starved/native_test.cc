@@ -77,6 +77,35 @@ TEST(NativeCycles, WhatOutgrowsTheMemoryGoesToDisk) {
   EXPECT_EQ(tight.outcome.states, roomy.outcome.states);
 }
 
+// The one goal comes only once in all those rounds, so nearly all states are one region.
+TEST(NativeCycles, ARegionThatOutgrowsTheMemoryIsSearchedByDepth) {
+  const Program program =
+      build_program({{{"test.ring", R"(fabric { cpu = sc; } host h { mem x[3]: 0..16; mem done[3]: bool; }
+    service counter[i in 3] on h { loop { while (x[i] < 16) { x[i] += 1; } done[i] = true; await (!done[i]); } }
+    service closer on h { loop {
+      while (!(done[0] && done[1] && done[2])) { }
+      for (i in 0..2) { x[i] = 0; } for (i in 0..2) { done[i] = false; } fair progress; } })"}},
+                     {}});
+  const Starvation roomy = cycles::find_starvation(program, {}, false, {});
+  ASSERT_TRUE(roomy.outcome.saw_all);
+  DiskQuota quota(uint64_t{1} << 30);
+  const auto scratch = scratch_in(testing::TempDir(), quota);
+  const Starvation tight =
+      cycles::find_starvation(program, {}, false, {.memory_bytes = 4 << 20, .scratch = scratch.get()});
+  EXPECT_TRUE(tight.outcome.saw_all);
+  EXPECT_EQ(tight.outcome.states, roomy.outcome.states);
+  EXPECT_GT(roomy.outcome.states, (4 << 20) / 32);  // No region has fewer bytes for a state.
+}
+
+TEST(NativeCycles, ThePathToACycleHeedsTheMemoryAndTellsItsProgress) {
+  const Program program = writes({{"ROUNDS", "1024"}});
+  const compiler::NativeModel model(program, {for_duties({})}, {});
+  uint64_t told = 0;
+  const cycles::Limits limits{.memory_bytes = 2 << 20, .progress = [&](uint64_t states) { told = states; }};
+  EXPECT_THROW(cycles::path_to(*cycles::steps_with_duties(model), {}, limits), std::bad_alloc);
+  EXPECT_GT(told, 1000);
+}
+
 TEST(NativeCycles, TheLimitOnStatesEndsTheSearch) {
   uint64_t told = 0;
   const Starvation found =

@@ -26,7 +26,7 @@ class MemoryScratch final : public Scratch {
   class File final : public ScratchFile {
    public:
     explicit File(MemoryScratch& scratch) : scratch_(scratch) {}
-    ~File() override { scratch_.quota.give_back(bytes_.size()); }
+    ~File() override { scratch_.quota.give_back(bytes_.size() - discarded_bytes_); }
 
     bool write(uint64_t offset, std::span<const char> bytes) override {
       const size_t size = std::max(bytes_.size(), offset + bytes.size());
@@ -37,6 +37,19 @@ class MemoryScratch final : public Scratch {
       bytes_.resize(size);
       std::ranges::copy(bytes, bytes_.data() + offset);
       scratch_.written_bytes += bytes.size();
+      return true;
+    }
+
+    bool discard(uint64_t offset, uint64_t bytes) override {
+      std::fill_n(bytes_.data() + offset, bytes, 0);
+      scratch_.quota.give_back(bytes);
+      discarded_bytes_ += bytes;
+      return true;
+    }
+
+    bool reclaim(uint64_t bytes) override {
+      if (!scratch_.quota.take(bytes)) return false;
+      discarded_bytes_ -= bytes;
       return true;
     }
 
@@ -52,6 +65,7 @@ class MemoryScratch final : public Scratch {
    private:
     MemoryScratch& scratch_;
     std::vector<char> bytes_;
+    uint64_t discarded_bytes_ = 0;
   };
 };
 

@@ -1,13 +1,12 @@
 #include "worker/log_folder.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
 #include "base/error.h"
+#include "cells/owner/shelf.h"
 #include "net/secrets.h"
-#include "stretch/owner/vault.h"
 
 #include "worker/own_secret.h"
 
@@ -23,6 +22,16 @@ class RealFolder : public testing::Test {
   void TearDown() override { std::filesystem::remove_all(dir); }
   const std::filesystem::path dir = testing::TempDir() + "ringcheck-" + std::to_string(net::random_id());
 };
+
+TEST_F(RealFolder, LendsHalfOfWhatIsFreeAndGetsItBack) {
+  LogFolder folder(dir, 64 << 20);
+  const uint64_t used_bytes = folder.quota().used_bytes();
+  std::shared_ptr<const uint64_t> lent = folder.lend();
+  EXPECT_EQ(*lent, ((64 << 20) - used_bytes) / 2);
+  EXPECT_EQ(folder.quota().used_bytes(), used_bytes + *lent);
+  lent.reset();
+  EXPECT_EQ(folder.quota().used_bytes(), used_bytes);
+}
 
 TEST_F(RealFolder, KeepsFilesAcrossARestart) {
   {
@@ -58,22 +67,37 @@ TEST_F(RealFolder, LogsThatSomebodyElseDeletedAreNoLongerCharged) {
 }
 
 TEST_F(RealFolder, FindsAProofsCheckpointAgainAndDeletesItWithItsJob) {
-  const auto with_vault = [&](const auto& use) {
+  const auto with_shelf = [&](const auto& use) {
     LogFolder folder(dir);
     const auto disk = folder.open(7);
     search::MemberSetup setup{};
     setup.environment.disk = disk.get();
-    stretch::Vault vault(setup);
-    use(vault);
+    cells::Shelf shelf(setup);
+    use(shelf);
   };
-  with_vault([](stretch::Vault& vault) {
-    stretch::Totals totals;
-    totals.line = 30;
-    vault.write(1, {totals.line}, stretch::Vault::head_for(totals, 0));
-    while (!vault.settle()) std::this_thread::yield();
+  with_shelf([](cells::Shelf& shelf) {
+    cells::Image image{.label = {.cut = 30}, .blocks = {{.cut = 30}}};
+    ASSERT_TRUE(shelf.append(image.blocks[0], "states") && shelf.publish(image));
+    while (!shelf.is_synced()) std::this_thread::yield();
   });
-  with_vault([](const stretch::Vault& vault) { EXPECT_EQ(vault.held().line, 30); });
+  with_shelf([](const cells::Shelf& shelf) { EXPECT_TRUE(shelf.has(30)); });
   LogFolder(dir).remove(7);
+  EXPECT_FALSE(std::filesystem::exists(dir / "logs" / "7"));
+}
+
+TEST_F(RealFolder, KeepsAJobsLastLabelOutOfItsSearchsSightUntilItIsRemoved) {
+  for (const uint64_t label : {uint64_t{5}, UINT64_MAX, uint64_t{3}}) {
+    {
+      LogFolder folder(dir);
+      const auto disk = folder.open(7);
+      folder.label(7, label);
+      EXPECT_THAT(disk->list(), ElementsAre());
+    }
+    EXPECT_THAT(LogFolder(dir).labels(), ElementsAre(testing::Pair(7, label)));
+  }
+  LogFolder folder(dir);
+  folder.remove(7);
+  EXPECT_THAT(folder.labels(), ElementsAre());
   EXPECT_FALSE(std::filesystem::exists(dir / "logs" / "7"));
 }
 
@@ -271,13 +295,27 @@ TEST_F(RealFolder, ACopyThatGetsTheInodeOfItsDeletedOriginalHasAnotherSecret) {
   EXPECT_NE(secret_of(dir / "b"), secret);
 }
 
-// An expected failure: journal/bugs/050-new-renamed-host.md.
-TEST_F(RealFolder, KnownIssueACloneThatIsNamedLateHasAnotherSecret) {
-  std::filesystem::create_directories(dir);
-  const std::string of_image = secret_of(dir, {"image", "marks", "boot"});
-  secret_of(dir, {"image", "other marks", "its own boot"});
-  const std::string of_clone = secret_of(dir, {"clone", "other marks", "its own boot"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_clone, of_image), "of_clone");
+TEST_F(RealFolder, ClonesThatAreNamedLateHaveSecretsOfTheirOwn) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string of_image = secret_of(dir / "a", {"image", "marks", "boot"});
+  std::filesystem::copy(dir / "a/ringcheck-worker-host", dir / "note");
+  std::set<std::string> secrets = {of_image};
+  for (const char* marks : {"other marks", "third marks"}) {
+    std::filesystem::copy(dir / "note", dir / "a/ringcheck-worker-host",
+                          std::filesystem::copy_options::overwrite_existing);
+    const OwnSecret unnamed = own_secret(dir / "a", {"image", marks, "its own boot"});
+    EXPECT_TRUE(secrets.insert(unnamed.present).second);
+    EXPECT_THAT(unnamed.former, ElementsAre(of_image));  // It may be the same machine, with a new card.
+    EXPECT_EQ(secret_of(dir / "a", {"clone", marks, "its own boot"}), unnamed.present);
+  }
+}
+
+TEST_F(RealFolder, AVolumeThatMovesWhileItsContainerIsRenamedKeepsItsSecretAsAFormerOne) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string first = secret_of(dir / "a", {"first", "", "one boot"});
+  std::filesystem::copy(dir / "a", dir / "b");
+  std::filesystem::remove_all(dir / "a");
+  EXPECT_THAT(own_secret(dir / "b", {"second", "", "another"}).former, ElementsAre(first));
 }
 
 TEST_F(RealFolder, FilesThatMoveToANewFolderKeepTheirSecretAsAFormerOne) {

@@ -30,6 +30,8 @@ class OneWorker : public testing::Test, public WorkerHost {
     return nullptr;
   }
   void delete_logs(JobId job) override { folders.erase(job); }
+  void label_logs(JobId job, uint64_t label) override { labels[job] = label; }
+  std::map<JobId, uint64_t> labels_of_logs() override { return labels; }
   void offload(JobId, std::function<void()> task, std::function<void()> then) override {
     tasks.push_back(std::move(task));
     tasks.push_back(std::move(then));
@@ -37,11 +39,14 @@ class OneWorker : public testing::Test, public WorkerHost {
   Compiled compile(const JobSpec& job, std::stop_token) override {
     if (job.max_depth == 0) throw InputError("it is too wide");
     if (job.max_depth == 3) throw std::bad_alloc();
-    return {lanes_model({.length = job.max_depth / 3}), [] {},
-            [this](const SearchOutcome& outcome, double) {
-              if (unsound) throw Unsound("its trace did not replay", {});
-              return JobResult{std::to_string(outcome.states), ""};
-            }};
+    return {.model = lanes_model({.length = job.max_depth / 3}),
+            .optimise = [] {},
+            .describe =
+                [this](const SearchOutcome& outcome, double) {
+                  if (unsound) throw Unsound("its trace did not replay", {});
+                  return JobResult{std::to_string(outcome.states), ""};
+                },
+            .sample_sources = sample_sources};
   }
   std::string test_machine() override { return sickness; }
   std::string take_disk_fault() override { return std::exchange(disk_fault, {}); }
@@ -79,8 +84,10 @@ class OneWorker : public testing::Test, public WorkerHost {
   uint64_t slowdown = 1;  // The worker runs for only this part of the time.
   bool short_of_memory = false;
   bool unsound = false;
+  std::function<std::string()> sample_sources;
   std::optional<WorkerLimits> more_room;
   std::unique_ptr<MemoryScratch> overflow;
+  std::map<JobId, uint64_t> labels;
   std::string sickness;
   std::string disk_fault;
   std::set<JobId> folders = {99};
@@ -121,6 +128,29 @@ TEST_F(OneWorker, AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory
     short_of_memory = is_short;
     EXPECT_EQ(share_spent(), 0);
   }
+}
+
+TEST_F(OneWorker, SamplesWhereALongJobsStatesComeFromOnceAndGoesOnIfThatFails) {
+  int samples = 0;
+  sample_sources = [&]() -> std::string {
+    if (++samples == 2) throw std::bad_alloc();
+    return "lanes";
+  };
+  const auto next_report = [&] {
+    for (const size_t told = sent_on<Report>(1).size(); sent_on<Report>(1).size() < told + 4;) run(1);
+    return sent_on<Report>(1).back().tasks.at(0);
+  };
+  tick_us = 5000;
+  worker.receive(1, Beat{1});
+  for (const auto& [job, sources] : {std::pair(7, "lanes"), {8, ""}}) {
+    start(1, job, 300, false);
+    EXPECT_EQ(next_report().sources, "");
+    clock_us += 30'000'000;
+    EXPECT_EQ(next_report().sources, sources);
+    EXPECT_FALSE(next_report().failure);
+    worker.receive(1, Stop{static_cast<JobId>(job)});
+  }
+  EXPECT_EQ(samples, 2);
 }
 
 TEST_F(SmallWorker, ADiskThatKeepsDamagingStatesIsItsMachinesFault) {
@@ -180,6 +210,16 @@ TEST_F(OneWorker, ItsNextProcessReportsAJobThatItHadNotYetCompiled) {
   Worker restarted({.id = 2, .name = "w"}, *this);
   restarted.receive(2, Beat{1});
   EXPECT_THAT(sent_on<Hello>(2).at(0).report.logs, ElementsAre(7, 99));
+}
+
+TEST_F(OneWorker, ItsNextProcessShowsUnderWhichNamesItWroteItsLogs) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  const Group group{.assignment = {.term = 2, .leader = 7, .members = {7}}, .names_digest = 41};
+  worker.receive(1, Assign{7, std::make_shared<Group>(group)});
+  Worker restarted({.id = 2, .name = "w"}, *this);
+  restarted.receive(2, Beat{1});
+  EXPECT_THAT(sent_on<Hello>(2).at(0).names_digests, ElementsAre(testing::Pair(7, 41)));
 }
 
 TEST_F(OneWorker, TellsEachSchedulerTheOutcomeOfItsSearch) {

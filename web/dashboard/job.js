@@ -9,7 +9,8 @@ import { findings, grounds, methodText } from "./result.js";
 import { linkTo } from "./route.js";
 import { jobTime } from "./time.js";
 import { hasText } from "./variants.js";
-import { assignments, commas, compact, counted, duration, moment, rangeText, whyRunAgain } from "./words.js";
+import { assignments, commas, compact, counted, duration, moment, rangeText, statesOf, whyRunAgain }
+  from "./words.js";
 
 const MOST_NAMES = 8;
 const MOST_RATES = 600;
@@ -18,7 +19,7 @@ function figures(job, progress) {
   const running = job.state === "running";
   const workers = html("a", { href: linkTo("workers", { find: `job ${job.job}` }) }, commas(job.workers));
   return html("div", { class: "figures" },
-    figure("States", commas(job.states)),
+    figure("States", statesOf(job)),
     job.expected_states ? figure("Likely in all", rangeText(job.expected_states)) : null,
     job.depth === null ? null : figure("Depth", commas(job.depth)),
     figure(running ? "Rate" : "Mean rate", `${compact(progress.states_per_second)} states/s`),

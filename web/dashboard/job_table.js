@@ -3,7 +3,7 @@ import { html, prose } from "../trace/dom.js";
 import { cancelButton } from "./cancel.js";
 import { faint, jobLink, standingNote, table, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
-import { assignments, commas, compact, counted, duration, rangeText, weakeningLabel, whyRunAgain }
+import { assignments, compact, counted, duration, rangeText, statesOf, weakeningLabel, whyRunAgain }
   from "./words.js";
 
 function note(job) {
@@ -68,7 +68,7 @@ export function jobTable(jobs, cluster) {
     ["User", "user", (job) => job.user],
     ["Variant", "", variantCell],
     ["Verdict", "", (job) => verdictCell(job, cluster)],
-    ["States", "number long", (job) => job.state === "queued" ? "" : commas(job.states)],
+    ["States", "number long", (job) => job.state === "queued" ? "" : statesOf(job)],
     ["Time", "number", (job) => job.state === "queued" ? "" : duration(job.seconds)],
     ["", "action", (job) => actionCell(job, cluster)],
   ], jobs, (job) => job.job);

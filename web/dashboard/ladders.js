@@ -2,16 +2,17 @@
 import { html, prose, svg } from "../trace/dom.js";
 import { faint, section, table } from "./parts.js";
 import { linkTo } from "./route.js";
-import { counted, sentence } from "./words.js";
+import { counted, sentence, statesOf } from "./words.js";
 
 const logShare = (value, most) => Math.log1p(value) / Math.log1p(Math.max(most, 1));
 
 // No line joins the dots, since nothing is known between them.
 function plot({ asked, rungs }) {
   const most = Math.max(...rungs.map(({ states }) => states));
-  const dot = ({ size, outcome, states }) => svg("circle",
+  const dot = ({ size, outcome, states, method }) => svg("circle",
     { class: outcome, cx: 5 + 230 * logShare(size, asked), cy: 65 - 47 * logShare(states, most), r: 3 },
-    svg("title", {}, `${size}: ${outcome}, ${counted(states, "state")}`));
+    svg("title", {}, `${size}: ${outcome}, ` +
+      statesOf({ method, states }, (count) => counted(count, "state"))));
   const box = { class: "ladder", viewBox: "0 0 240 80", role: "img", "aria-label": "States against size" };
   return svg("svg", box, svg("path", { d: "M1 14V68H239" }),
     svg("text", { x: 0, y: 10 }, `up to ${counted(most, "state")}, log scales`),

@@ -17,8 +17,8 @@ const list = (kind, items) => html("ul", { class: kind }, items.map((item) => ht
 function covered({ coverage, done_reached: done, progress_reached: progress, bounds, length,
                    cycle_states: cycles }) {
   const unreached = coverage.unreached_statements.length;
-  // A proof for any length takes these two for granted where it turns the slots.
-  const reused = coverage.remote_targets.filter((target) => !length && target.is_array && target.rewritten);
+  const reused = coverage.remote_targets.filter((target) => target.is_array && target.rewritten);
+  // A proof for any length takes a wrap for granted where it turns the slots.
   const wrapped = (coverage.mods ?? []).filter((mod) => !length && mod.wrapped);
   const known = (key) => !coverage.unknown?.includes(key);
   return [
@@ -106,11 +106,12 @@ function stateSources({ states, sources }) {
 // What a job found about a parameter that is `any`.
 function lengths({ verdict, length }) {
   if (!length || (verdict !== "safe" && length.searched === null)) return null;
-  const { parameter, from, searched, skipped } = length;
+  const { parameter, from, searched, skipped, bits = {} } = length;
+  const fits = Object.entries(bits).map(([count, most]) => `${count} fits ${most} bits`).join(" and ");
   const lower = searched === from ? "" : skipped ? " Some lower values were not decided."
     : " It is safe with every lower value.";
   return html("p", { class: "reason" }, verdict === "safe"
-    ? `It is safe for every ${parameter} from ${from} on.`
+    ? `It is safe for every ${parameter} from ${from} on${fits && `, as long as ${fits}`}.`
     : `This is with ${parameter}=${searched}.${lower}`);
 }
 

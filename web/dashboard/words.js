@@ -11,6 +11,9 @@ export function counted(number, noun, plural = `${noun}s`) {
   return `${commas(number)} ${number === 1 ? noun : plural}`;
 }
 
+export const statesOf = ({ method, states }, words = commas) =>
+  method === "induction" ? "by induction" : words(states);
+
 export function duration(seconds) {
   if (seconds < 10) return `${Math.max(seconds, 0).toFixed(seconds < 1 ? 2 : 1)} s`;
   const whole = Math.floor(seconds);

@@ -27,7 +27,8 @@
 // Add up 3 over the present members. By 6 their gifts to each other cancel, and with 5 each state in a table
 // was expanded by one of them, which made all of its successors. With 7, the tables hold every reachable
 // state, and present members have checked each. By 8 none is in two tables, so the count and the digest are
-// exact.
+// exact. The same sum shows that only the states given as done to the absent were expanded twice by the
+// present. Their givers take those steps off, so the count of transitions is exact too.
 //
 // No step lowers progress, so the same holds of the states below any line between two bands. The books are
 // kept by band, and an audit below a line may be tried at any time. If it passes, the cells that it counted
@@ -91,7 +92,7 @@ struct Books {
   Sums inserted;
   Sums expanded;
   Sums expanded_again;
-  Sums transitions;           // By the band of their first state. Only the counts are used.
+  Sums transitions;           // Counts, by the band of their first state, less those of rule 4's done states.
   std::vector<Piece> pieces;  // What `initial` consists of.
   uint64_t retired = 0;       // The territory of the cells that it has been told to retire.
   std::map<MemberId, Account> accounts;

@@ -1,6 +1,11 @@
-// A checkpoint of a proof by cells. The leader holds the group until no state is on its way, which makes a
-// *cut*, and each member saves an *image* of itself: its books, its leaves, their states, and the copies that
-// it keeps for a loss. Tables are not saved, but made again from the states.
+// A checkpoint of a proof by cells. Each member saves an *image* of itself: its books, its leaves, their
+// states, and the copies that it keeps for a loss. Tables are not saved, but made again from the states.
+//
+// Nobody waits for another, so the images are of different moments. They still make one *cut* of the search,
+// since each parcel names the last cut that its sender had saved (Lai and Yang, 1987). A parcel from after
+// the cut waits until its receiver has saved too. One from before it that comes later is added to the
+// receiver's image, as *late*. Once the counts of parcels show that none is left, the leader has the images
+// sealed. So whatever an image has sent is in its receiver's, and nothing else is.
 //
 // A restore gives each image to an *heir*, which adds the books to its own and renames the peers in them to
 // their heirs. An image that is missing has the heir kGone, which is a lost member like any other.
@@ -33,17 +38,18 @@ struct Label {
   Lap lap;
 };
 
-// Some runs of records in a file.
+// Some runs of records in a file, or a late parcel.
 struct Block {
-  enum Role : uint8_t { kDone, kWaiting, kKept, kTrusted, kPiece };
+  enum Role : uint8_t { kDone, kWaiting, kKept, kVouched, kTrusted, kPiece, kLateStates, kLateGift };
 
   Role role = kDone;
-  MemberId peer = 0;    // Of copies, or the maker of a piece.
+  MemberId peer = 0;    // Of copies, or the maker of a piece, or the sender of a parcel.
   uint64_t states = 0;  // Only the sum over a pile means anything.
   uint64_t cut = 0;     // That wrote it.
   uint64_t offset = 0;
   uint64_t bytes = 0;
   uint64_t checksum = 0;
+  bool is_compressed = false;
 };
 
 struct SavedLeaf {

@@ -25,6 +25,8 @@ struct Hints {
   double value_states = 0;  // Of one value of progress, lately. Both are 0 if unknown.
   double value_us = 0;
   uint64_t worked_us = 0;  // By all members, below the line.
+  uint64_t survey_us = 0;  // On the clock, of the last that was taken,
+  uint64_t lap_us = 0;     // and of the search of the last lap.
   std::optional<search::Milestone> milestone;
 };
 
@@ -62,7 +64,8 @@ struct Inventory {
   std::string domain;
   std::vector<Base> bases;
   std::vector<Piece> pieces;
-  std::vector<PieceName> filed;  // Those of them that its books have whole.
+  std::vector<PieceName> filed;     // Those of them that its books have whole.
+  std::vector<PieceName> declined;  // It had no room for these.
 };
 
 struct Lap {

@@ -34,6 +34,14 @@ struct Pace {
 
 inline constexpr double kShortFill = 0.5;  // As Report::fill.
 
+// Puts the cuts of an epoch in order.
+struct Wave {
+  uint64_t term = 0;  // Of the last Takeover, if any.
+  uint64_t cuts = 0;  // Since then.
+
+  auto operator<=>(const Wave&) const = default;
+};
+
 struct Hello {
   bool drops_images = false;
 };
@@ -42,6 +50,7 @@ struct Hello {
 struct Takeover {
   uint64_t term = 0;
   MemberId leader = 0;
+  std::vector<MemberId> listed;  // With that term.
 };
 
 struct SurveyOrder {
@@ -62,11 +71,13 @@ struct News {
   uint32_t deals = 0;               // How often cells have been dealt out, the first time included.
   uint32_t due_bands = kMostBands;  // The others wait, so that memory lasts.
   uint32_t horizon = kMostBands;    // It may come nearer than the lap began with.
-  std::optional<Lap> lap;           // In the first.
+  std::optional<Lap> lap;           // In the first,
+  Wave wave;                        // and so is this.
 };
 
 struct GiftOrder {
   MemberId to = 0;
+  bool is_ahead = false;  // Of cells in the bands that are not due.
 };
 
 struct AuditOrder {
@@ -78,12 +89,15 @@ struct AuditOrder {
 // The last audit has passed.
 struct RetireOrder {};
 
-// The group is held, and no state is on its way.
 struct SaveOrder {
+  Wave wave;
   uint64_t cut = 0;
   uint32_t parts = 0;
   uint64_t kept_cut = 0;  // The best so far.
 };
+
+// No parcel from before the cut is on its way.
+struct SealOrder {};
 
 // All images of this cut are synced, so the others go.
 struct KeepOrder {
@@ -116,6 +130,7 @@ struct PieceOrder {
 struct CopyOrder {
   PieceName piece;
   MemberId to = 0;
+  bool is_spare = false;  // Another that stays has it, so this one may decline.
 };
 
 struct FileOrder {
@@ -123,7 +138,7 @@ struct FileOrder {
 };
 
 using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder, SaveOrder,
-                           KeepOrder, RestoreOrder, RangeOrder, PieceOrder, CopyOrder, FileOrder>;
+                           SealOrder, KeepOrder, RestoreOrder, RangeOrder, PieceOrder, CopyOrder, FileOrder>;
 
 struct Surveyed {
   uint32_t band = 0;
@@ -142,17 +157,21 @@ struct Stock {
 
 // The counts are since the epoch began.
 struct Report {
-  uint64_t orders = 0;        // That it has taken and carried out.
-  bool is_idle = false;       // It has nothing to send, and nothing to expand in the bands that are due.
-  uint32_t least_band = 0;    // In which it has any work.
-  double fill = 0;            // As Room::fill().
-  double copies_fill = 0;     // The part of that which its copies take.
-  uint32_t pinned_bands = 0;  // No lap can end below so many.
+  uint64_t orders = 0;         // That it has taken and carried out.
+  bool is_idle = false;        // It has nothing to send, and nothing to expand in the bands that are due.
+  uint32_t least_band = 0;     // In which it has any work.
+  double fill = 0;             // As Room::fill().
+  double copies_fill = 0;      // The part of that which its copies take.
+  uint32_t pinned_bands = 0;   // No lap can end below so many.
+  uint32_t retired_bands = 0;  // So many have passed an audit, as far as its cells show.
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
   // are left out.
   uint64_t in_transit = 0;
   uint64_t gifts_in_transit = 0;  // Likewise.
+  uint64_t late_in_transit = 0;   // Likewise, of those from before its last cut.
+  bool has_debts = false;         // It has a piece to file, or states to expand again.
   uint64_t backlog_us = 0;
+  uint64_t ahead = 0;    // The states that wait in the bands that are not due.
   uint64_t answers = 0;  // To the orders to give it cells.
   uint64_t found = 0;    // States, which over all members count none twice,
   uint64_t unfound = 0;  // once these are taken off.
@@ -160,9 +179,13 @@ struct Report {
   std::vector<uint64_t> expanded_by_band;
   uint64_t progress = 0;  // The sum of theirs.
   uint64_t searching_us = 0;
-  uint64_t scouting_us = 0;  // Of that.
-  double speed = 0;          // Its counted work for each µs, lately, or 0 if it has done too little to tell.
+  uint64_t scouting_us = 0;   // Of that,
+  uint64_t expanding_us = 0;  // and likewise.
+  double speed = 0;           // Its counted work for each µs, lately, or 0 if it has done too little to tell.
+  double pace = 0;            // Likewise, in states.
+  uint64_t image_us = 0;      // That its last image took to write.
   uint64_t memory_bytes = 0;
+  uint64_t usable_bytes = 0;
   uint64_t sent_states = 0;
   uint64_t moved_states = 0;
   uint64_t sent_bytes = 0;
@@ -183,18 +206,23 @@ struct Report {
 
 using Letter = std::variant<Order, Report>;
 
-// A payload between members starts with one of these.
+// A payload between members starts with the sender's Wave, and one of these.
 enum class Parcel : uint8_t {
   kStates,  // Then their Tally, and their records.
   kGift,    // Then a Gift.
   kNoMore,  // The end of the answer to a GiftOrder.
-  kPiece,   // Then an optional PieceEnd, or else a run of records.
+  kPiece,   // Then a PieceHead, and unless that ends the piece, some runs of records.
 };
 
 // It has no states if the sender no longer has the piece.
 struct PieceEnd {
   Base base;
   Piece piece;
+};
+
+struct PieceHead {
+  bool is_spare = false;  // As in CopyOrder.
+  std::optional<PieceEnd> end;
 };
 
 // A subtree, with every state that its cells have had.

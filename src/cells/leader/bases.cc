@@ -1,5 +1,7 @@
 #include "cells/leader/bases.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 #include <string_view>
@@ -8,8 +10,8 @@
 
 namespace ringcheck::cells {
 
-auto Bases::pieces_of(const Base& base) {
-  return std::ranges::subrange(pieces_.lower_bound({base.id, 0}), pieces_.upper_bound({base.id, UINT64_MAX}));
+auto Bases::pieces_of(auto& pieces, const Base& base) {
+  return std::ranges::subrange(pieces.lower_bound({base.id, 0}), pieces.upper_bound({base.id, UINT64_MAX}));
 }
 
 void Bases::take(MemberId from, Inventory inventory) {
@@ -34,13 +36,13 @@ void Bases::forget(MemberId member) {
 
 bool Bases::is_whole(const Base& base) const {
   Tally held;
-  for (const auto& [name, holders] : pieces_)
-    held += name.base == base.id && !holders.members.empty() ? holders.states : Tally{};
+  for (const auto& [name, holders] : pieces_of(pieces_, base))
+    held += holders.members.empty() ? Tally{} : holders.states;
   return base.line == 0 || held == base.entries;
 }
 
-bool Bases::lacks_copies(const Base& base) {
-  return base.line > 0 && std::ranges::any_of(pieces_of(base), [&](const auto& entry) {
+bool Bases::lacks_copies(const Base& base) const {
+  return base.line > 0 && std::ranges::any_of(pieces_of(pieces_, base), [&](const auto& entry) {
            return entry.second.members.size() < std::min<size_t>(kKeepers + 1, inventories_.size());
          });
 }
@@ -60,8 +62,21 @@ Base Bases::furthest_whole() const {
   return furthest;
 }
 
+std::string Bases::describe(const Base& base) const {
+  uint64_t pieces = 0;
+  uint64_t copies = 0;
+  uint64_t most_states = 0;
+  for (const auto& [name, holders] : pieces_of(pieces_, base)) {
+    ++pieces;
+    copies += holders.members.size();
+    most_states = std::max(most_states, holders.states.count);
+  }
+  return fmt::format("its base of {} states has {} copies of {} pieces, the largest with {}",
+                     base.entries.count, copies, pieces, most_states);
+}
+
 void Bases::file(const Base& base, const Send& send) {
-  for (auto& [name, holders] : pieces_of(base)) {
+  for (auto& [name, holders] : pieces_of(pieces_, base)) {
     if (has_heard(holders.filer)) continue;
     const bool has_maker = std::ranges::count(holders.members, name.maker) > 0;
     holders.filer = has_maker ? name.maker : std::ranges::min(holders.members);
@@ -78,7 +93,7 @@ void Bases::choose_keepers(const Base& base, const std::vector<MemberId>& stayer
   std::vector<uint32_t> firsts;
   std::vector<std::vector<uint32_t>> places;
   std::vector<search::PartitionCost> costs;
-  for (const auto& [name, holders] : pieces_of(base)) {
+  for (const auto& [name, holders] : pieces_of(pieces_, base)) {
     std::vector<uint32_t>& held = places.emplace_back();
     for (const MemberId member : holders.members) {
       const auto found = std::ranges::lower_bound(stayers, member);
@@ -88,8 +103,8 @@ void Bases::choose_keepers(const Base& base, const std::vector<MemberId>& stayer
     costs.push_back({.bytes = static_cast<double>(holders.states.count)});
   }
   const std::vector<std::vector<uint32_t>> others = search::choose_keepers(firsts, domains, places, costs);
-  for (size_t index = 0; auto& [name, holders] : pieces_of(base)) {
-    std::map<MemberId, MemberId> before = std::exchange(holders.keepers, {});
+  for (size_t index = 0; auto& [name, holders] : pieces_of(pieces_, base)) {
+    std::map<MemberId, Errand> before = std::exchange(holders.keepers, {});
     for (const uint32_t place : others[index]) holders.keepers[stayers[place]] = before[stayers[place]];
     holders.keepers[stayers[firsts[index]]] = before[stayers[firsts[index]]];
     ++index;
@@ -100,11 +115,17 @@ bool Bases::secure(const Base& base, const std::vector<MemberId>& stayers, const
   if (base.line == 0 || stayers.empty()) return base.line == 0;
   if (std::exchange(chosen_from_[base.id], stayers) != stayers) choose_keepers(base, stayers);
   bool is_secure = true;
-  for (auto& [name, holders] : pieces_of(base)) {
-    for (auto& [keeper, sender] : holders.keepers) {
-      if (std::ranges::count(holders.members, keeper) > 0) continue;
+  for (auto& [name, holders] : pieces_of(pieces_, base)) {
+    bool is_spare = std::ranges::find_first_of(holders.members, stayers) != holders.members.end();
+    for (auto& [keeper, errand] : holders.keepers) {
+      const bool has_declined = std::ranges::count(inventories_.at(keeper).declined, name) > 0;
+      if (std::ranges::count(holders.members, keeper) > 0 || (is_spare && has_declined)) continue;
       is_secure = false;
-      if (!has_heard(sender)) send(sender = holders.members.front(), CopyOrder{name, keeper});
+      if (!has_heard(errand.sender) || (errand.is_spare && has_declined)) {
+        errand = {holders.members.front(), is_spare};
+        send(errand.sender, CopyOrder{name, keeper, is_spare});
+      }
+      is_spare = true;
     }
   }
   return is_secure;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -23,27 +24,33 @@ class Bases {
   bool has_last_copy(const Base& base, MemberId member, const std::function<bool(MemberId)>& counts) const;
   // Whether the members have all its pieces between them.
   bool is_whole(const Base& base) const;
-  bool lacks_copies(const Base& base);
+  bool lacks_copies(const Base& base) const;
   shard::Progress furthest_line() const { return furthest_line_; }  // Of any that it has heard of.
   Base furthest_whole() const;                                      // Its line is 0 if there is none.
+  std::string describe(const Base& base) const;
 
   // In these two the base must be whole, and all who hold pieces must have started.
 
   // Has each piece filed by one member that is still there.
   void file(const Base& base, const Send& send);
-  // Has each piece copied until three of `stayers` have it, in two domains, as far as there are any. True if
-  // they have.
+  // Has each piece copied until three of `stayers` have it, in two domains, as far as there are any with
+  // room. True if they have.
   bool secure(const Base& base, const std::vector<MemberId>& stayers, const Send& send);
 
  private:
+  struct Errand {
+    MemberId sender = 0;  // That was told to send a piece, if any.
+    bool is_spare = false;
+  };
+
   struct Holders {
     Tally states;
     std::vector<MemberId> members;
     MemberId filer = 0;
-    std::map<MemberId, MemberId> keepers;  // Each with the member that was told to send it there, or 0.
+    std::map<MemberId, Errand> keepers;
   };
 
-  auto pieces_of(const Base& base);
+  static auto pieces_of(auto& pieces, const Base& base);
   void choose_keepers(const Base& base, const std::vector<MemberId>& stayers);
 
   std::map<MemberId, Inventory> inventories_;

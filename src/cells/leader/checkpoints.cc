@@ -2,7 +2,8 @@
 //
 // The loss of some members needs none. So one is taken about every SearchTuning::most_lost_us, against a
 // power cut; when the job is set aside; and when so many leave that their images cost less to send than their
-// cells would to search again. The one before stays until all images of the next are synced.
+// cells would to search again. Only the last two hold the search. The one before stays until all images of
+// the next are synced.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,13 +12,15 @@
 #include <tuple>
 
 #include "cells/leader/leader.h"
+#include "search/recovery/worth.h"
 
 namespace ringcheck::cells {
 namespace {
 
-constexpr double kSearchPerHold = 10;   // Unless that would put a checkpoint off by more than
-constexpr double kMostDelay = 1.5;      // this, times SearchTuning::most_lost_us.
-constexpr uint32_t kMostDoublings = 2;  // Of the gap, while some disk has no room.
+constexpr double kGapsPerCost = 10;         // Unless that would put a checkpoint off by more than
+constexpr double kMostDelay = 1.5;          // this, times SearchTuning::most_lost_us.
+constexpr uint32_t kMostDoublings = 2;      // Of the gap, while some disk has no room.
+constexpr double kSavesOfShortRanges = 15;  // So many times as often, since few states are live.
 // A member that comes late sends the group back only for a checkpoint with so many times its states.
 constexpr double kGainOfGoingBack = 1.25;
 
@@ -56,6 +59,7 @@ void Leader::take_labels(Hand& hand, std::vector<Label> labels) {
   hand.labels = std::move(labels);
   const bool is_late = !hand.has_started() && !hand.labels.empty() && course_ != Course::kSurveying;
   saving_.has_late_offer = saving_.has_late_offer || is_late;
+  saving_.is_owed = saving_.is_owed || (hand.is_leaving && !hand.has_started() && !hand.labels.empty());
 }
 
 // False if the search is to begin with a survey. A leaver is listed for what it may hold.
@@ -80,8 +84,9 @@ bool Leader::restore() {
     if (!hand.is_leaving && hand.has_answered()) heirs.emplace(own_bytes[member], member);
   }
   // Those that are still compiling would otherwise get nothing, and the others too much.
-  const bool lacks_heirs = heirs.size() < std::min(cut.offers.size(), assignment_.members.size());
-  if (lacks_heirs) return true;
+  const size_t stayers =
+      std::ranges::count_if(hands_, [](const auto& entry) { return !entry.second.is_leaving; });
+  if (heirs.size() < std::min(cut.offers.size(), stayers)) return true;
 
   RestoreOrder restoring{cut.id};
   for (const auto& [author, offer] : cut.offers) {
@@ -123,24 +128,28 @@ void Leader::end_restoring() {
   begin_search();
 }
 
-// Young's interval, for the loss of all members at once. The search gets half of the time at least.
-uint64_t Leader::checkpoint_gap_us() const {
+// Against the loss of all members at once. The search gets half of the time at least.
+bool Leader::is_checkpoint_worth_it() const {
   const SearchTuning& tuning = setup_.config.tuning;
-  const auto most_us = static_cast<double>(tuning.most_lost_us);
-  const double cost_us = std::max(tuning.checkpoint_us, static_cast<double>(saving_.held_us));
+  const auto most_us =
+      static_cast<double>(tuning.most_lost_us) / (has_short_ranges() ? kSavesOfShortRanges : 1);
+  const auto age_us = static_cast<double>((now_us_ - saving_.since_us) >> saving_.refusals);
+  const double cost_us = std::max(tuning.checkpoint_us, static_cast<double>(saving_.taken_us));
   const double losses_per_us = std::max(tuning.least_losses_per_worker_s, assignment_.losses_per_worker_s) /
                                1e6 / static_cast<double>(hands_.size());
-  const double gap_us = std::min(std::sqrt(2 * cost_us / losses_per_us), most_us);
-  const double paying_us = std::min(kSearchPerHold * cost_us, std::max(kMostDelay * most_us, cost_us));
-  return static_cast<uint64_t>(std::max(gap_us, paying_us)) << saving_.refusals;
+  return (age_us >= most_us || search::checkpoint_worth_us(age_us, losses_per_us) >= cost_us) &&
+         age_us >= std::min(kGapsPerCost * cost_us, std::max(kMostDelay * most_us, 2 * cost_us));
 }
 
-// All that stay share the search of a leaver's cells, but only one takes in its image.
+// All that stay share the search of a leaver's cells, but only one takes in its image. And all stand still
+// until the fullest of them has saved and restored its own.
 bool Leader::is_handing_over_cheaper() const {
   double leavers = 0;
   double states = 0;
   double bytes = 0;
+  double most_bytes = 0;
   for (const auto& [member, hand] : hands_) {
+    most_bytes = std::max(most_bytes, static_cast<double>(hand.report.memory_bytes));
     if (!hand.is_leaving || !hand.has_started()) continue;
     ++leavers;
     states += static_cast<double>(hand.report.expanded);
@@ -153,7 +162,8 @@ bool Leader::is_handing_over_cheaper() const {
       states * static_cast<double>(totals_.searching_us) / static_cast<double>(totals_.expanded + 1);
   return setup_.has_log() && leavers > 0 && saving_.refusals == 0 &&
          stake_us / stayers >
-             2 * tuning.checkpoint_us + tuning.checkpoint_us_per_byte * bytes / std::min(leavers, stayers);
+             2 * tuning.checkpoint_us +
+                 tuning.checkpoint_us_per_byte * (most_bytes + bytes / std::min(leavers, stayers));
 }
 
 // A leaver whose cells are not handed over is taken for lost.
@@ -171,23 +181,43 @@ void Leader::hold(bool is_held) {
   if (std::exchange(saving_.is_held, is_held) == is_held) return;
   tell_all({});
   saving_.is_current = false;
-  saving_.since_us = now_us_;
   for (auto& [member, hand] : hands_) hand.resumed_at = hand.orders;
 }
 
 void Leader::make_cut() {
   saving_.stage = Saving::kWriting;
   saving_.cut = search::checksum(search::encode(links_->epoch(), setup_.config.self, now_us_), 0) | 1;
-  saving_.is_current = true;
+  saving_.is_current = saving_.is_held;
+  saving_.since_us = now_us_;
+  ++wave_.cuts;
   const auto parts =
       std::ranges::count_if(hands_, [](const auto& entry) { return entry.second.has_started(); });
-  const std::string letter = letter_of(SaveOrder{saving_.cut, static_cast<uint32_t>(parts), best_cut().id});
+  const std::string letter =
+      letter_of(SaveOrder{wave_, saving_.cut, static_cast<uint32_t>(parts), best_cut().id});
   distrusts_images_ = false;
   for (auto& [member, hand] : hands_) {
     hand.is_saving = hand.has_started();
     if (!hand.is_saving) continue;
     hand.ordered_cut = saving_.cut;
     send(member, letter, true);
+    hand.saved_at = hand.orders;
+  }
+}
+
+// Once a member has saved, it sends no more that are late. So their count is right whenever it was reported.
+void Leader::seal_cut() {
+  uint64_t in_transit = 0;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.is_saving && hand.report.orders < hand.saved_at) return;
+    in_transit += hand.is_saving ? hand.report.late_in_transit : 0;
+  }
+  if (in_transit != 0) return;
+  saving_.stage = Saving::kSyncing;
+  saving_.taken_us = 0;
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.is_saving) continue;
+    saving_.taken_us = std::max(saving_.taken_us, hand.report.image_us);
+    order(member, SealOrder{}, false);
   }
 }
 
@@ -211,36 +241,34 @@ void Leader::settle_cut() {
 
 // True if the search must stand still.
 bool Leader::tend_checkpoints() {
-  if (std::exchange(saving_.has_late_offer, false) &&
-      static_cast<double>(best_cut().states) >
-          kGainOfGoingBack * static_cast<double>(std::max(states(), saving_.restored_states))) {
-    later_cut_ = best_cut().id;
+  if (const Cut best = std::exchange(saving_.has_late_offer, false) ? best_cut() : Cut();
+      static_cast<double>(best.states) >
+      kGainOfGoingBack * static_cast<double>(std::max(states(), saving_.restored_states))) {
+    later_cut_ = best.id;
     start_afresh("a member has a later checkpoint");
     return true;
   }
   if (assignment_.leader != setup_.config.self) return saving_.is_held;
-  const bool hands_over = !assignment_.suspend && is_handing_over_cheaper();
+  const bool sees_off = !assignment_.suspend && !has_short_ranges();  // Or else the lap soon ends.
+  const bool hands_over = sees_off && is_handing_over_cheaper();
   const bool stays_held = assignment_.suspend || hands_over;
-  if (saving_.stage == Saving::kWriting && has_all_obeyed()) {
-    saving_.stage = Saving::kSyncing;
-    saving_.held_us = now_us_ - saving_.since_us;
-    hold(stays_held);
-  }
+  if (saving_.stage == Saving::kWriting) seal_cut();
   const auto has_synced = [](const auto& entry) { return !entry.second.is_saving; };
   if (saving_.stage == Saving::kSyncing && std::ranges::all_of(hands_, has_synced)) settle_cut();
   const bool is_saved = saving_.stage == Saving::kNone && saving_.is_current;
   if (hands_over && is_saved && saving_.is_whole) {
     start_afresh("members hand their cells over");
-  } else if (hands_over ? is_saved : !assignment_.suspend) {
+  } else if (hands_over ? is_saved : sees_off) {
     dismiss_leavers();
   }
   if (course_ != Course::kSearching) return true;
-  if (saving_.stage != Saving::kNone) return saving_.is_held;
-  const bool is_due = saving_.is_held || saving_.is_owed || now_us_ - saving_.since_us >= checkpoint_gap_us();
   const bool has_ranges = ranges_ && ranges_->next_band() < lap_->bands.count;
-  hold(setup_.has_log() && (totals_.least_band < lap_->bands.count || has_ranges) &&
-       (stays_held || (is_due && !saving_.is_current)));
-  if (saving_.is_held && !saving_.is_current && audited_line_ == 0 && is_quiet()) make_cut();
+  const bool can_save = setup_.has_log() && (totals_.least_band < lap_->bands.count || has_ranges);
+  hold(can_save && stays_held);
+  const bool is_due = saving_.is_held ? !saving_.is_current && is_quiet()
+                                      : (saving_.is_owed || is_checkpoint_worth_it()) && !is_quiet();
+  if (can_save && is_due && saving_.stage == Saving::kNone && audited_line_ == 0 && !totals_.has_debts)
+    make_cut();
   return saving_.is_held;
 }
 

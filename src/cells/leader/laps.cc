@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kMostRedoneShare = 16;  // Of the states that a lap has expanded.
 constexpr uint32_t kDueValues = 2;         // Above the line, while memory is short.
 constexpr uint32_t kDealtBands = 8;        // Above the line, in any case.
+constexpr uint64_t kLapsPerMostLost = 2;   // A lap goes on to the end of the bands that it has begun.
 constexpr uint64_t kCalmGapsPerAudit = 4;
 
 }  // namespace
@@ -49,7 +50,7 @@ void Leader::enter_lap(const Lap& lap) {
 std::vector<MemberId> Leader::stayers() const {
   std::vector<MemberId> members = assignment_.members;
   std::erase_if(members, [&](MemberId member) {
-    return !bases_.has_heard(member) || !hands_.at(member).has_started();
+    return !bases_.has_heard(member) || !hands_.at(member).has_started() || hands_.at(member).is_leaving;
   });
   std::ranges::sort(members);
   return members;
@@ -97,11 +98,15 @@ void Leader::deal_ranges() {
     range.move.version = std::max(range.move.version, least_version_);
     order(to, range);
   };
-  const std::vector<MemberId> members = stayers();
+  std::vector<MemberId> members = stayers();
+  spare_some(members);
   for (const MemberId member : members) {
-    const Hand& hand = hands_.at(member);
-    if (has_ranges_to_deal() && hand.report.is_idle && hand.has_obeyed())
-      give(member, ranges_->deal(member, hand.report, members.size(), horizon_));
+    Hand& hand = hands_.at(member);
+    if (!has_ranges_to_deal() || !hand.report.is_idle || !hand.shows_backlog() ||
+        hand.report.orders < hand.dealt_at)
+      continue;
+    give(member, ranges_->deal(member, hand.report, members.size(), horizon_));
+    hand.dealt_at = hand.orders;
   }
   while (ranges_->next_band() >= horizon_ && ranges_->next_band() < lap_->bands.count)
     give(setup_.config.self, ranges_->deal_whole(setup_.config.self));
@@ -109,10 +114,27 @@ void Leader::deal_ranges() {
   if (!has_ranges_to_deal() && !untold_.empty() && has_all_obeyed()) tell_all({});
 }
 
-// That frees the copies, and lets the next lap have narrower bands, or values that all members share.
+bool Leader::has_short_values() const {
+  const Hints& hints = ranges_ ? ranges_->hints() : hints_;
+  return (ranges_ || hints.value_states > 0) &&
+         plan_lap({.hints = hints}, setup_.config, hands_.size(), false).by_ranges;
+}
+
+// That frees the copies, and lets the next lap have narrower bands, or values that all members share. Where
+// ranges are short it costs little, and is the way to see leavers off, to take back those that were left out,
+// and to put the work where no loss reaches it.
 bool Leader::should_end_early() const {
   if (totals_.is_short_of_memory && (totals_.has_many_copies || lap_->bands.shift > 0)) return true;
-  return ranges_ && !plan_lap({.hints = ranges_->hints()}, setup_.config, hands_.size(), false).by_ranges;
+  if (is_outgrown_) return true;
+  if (!has_short_values()) return ranges_.has_value();
+  if (std::ranges::any_of(assignment_.members, [&](MemberId member) { return lost_.contains(member); }))
+    return true;
+  const auto is_leaver = [](const auto& entry) {
+    return entry.second.is_leaving && entry.second.has_started();
+  };
+  return ranges_ &&
+         (std::ranges::any_of(hands_, is_leaver) ||
+          (setup_.has_log() && now_us_ - begun_us_ >= setup_.config.tuning.most_lost_us / kLapsPerMostLost));
 }
 
 // What has been expanded from there on goes into the base, and is expanded again.
@@ -157,6 +179,7 @@ void Leader::move_line(uint32_t line, uint64_t states) {
     if (ranges_) ranges_->learn(hints_);
     below_line_ = states;
   }
+  if (line > line_) fruitless_dismissals_ = 0;
   line_ = std::max(line_, line);
   for (const auto& [member, hand] : hands_) {
     if (hand.audited_at > 0) order(member, RetireOrder{}, false);
@@ -179,6 +202,7 @@ void Leader::end_lap(const Statement& total) {
   next.line = lap_->bands.start_of(horizon_);
   next.id = next.checksum();
   next.hints = ranges_ ? ranges_->hints() : hints_;
+  next.hints.lap_us = now_us_ - begun_us_;
   next.hints.worked_us = hints_.worked_us + totals_.searching_us;
   for (const auto& [member, hand] : hands_) {
     if (hand.audited_at > 0) order(member, PieceOrder{next});
@@ -188,9 +212,11 @@ void Leader::end_lap(const Statement& total) {
 }
 
 void Leader::finish_lap() {
-  if (!has_all_obeyed() || !std::exchange(have_bases_changed_, false)) return;
-  if (!bases_.is_whole(next_base_))
-    return suffer({search::Setback::kFailedCheck, "the pieces of a base do not add up"});
+  if (!bases_.is_whole(next_base_)) {
+    if (has_all_obeyed()) suffer({search::Setback::kFailedCheck, "the pieces of a base do not add up"});
+    return;
+  }
+  if (!std::exchange(have_bases_changed_, false)) return;
   if (!stayers().empty() && !secure(next_base_)) return;
   furthest_line_ = next_base_.line;
   unsaved_since_us_ = saving_.since_us;

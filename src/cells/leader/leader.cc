@@ -17,6 +17,9 @@ namespace {
 constexpr uint32_t kLeastPlotsForAMember = 7;
 constexpr uint64_t kBytesOfAMessage = 32 << 10;  // So many cost as much again.
 constexpr uint32_t kMostSurveyStates = 24'000;
+constexpr uint64_t kSurveysOfALaggard = 4;
+constexpr uint64_t kOthersPerSmall = 4;
+constexpr uint64_t kMemoryPerLoneEntry = 256;  // With no survey, one member may get a whole base at once.
 
 }  // namespace
 
@@ -29,6 +32,9 @@ void Leader::assign(const Assignment& assignment) {
       (assignment.last_try || std::ranges::any_of(assignment.members, is_new)))
     course_ = Course::kNeedsEpoch;
   assignment_ = assignment;
+  std::erase_if(silent_, is_new);
+  for (auto* times : {&benched_, &slow_since_, &unanswered_us_})
+    std::erase_if(*times, [&](const auto& entry) { return is_new(entry.first); });
   has_new_assignment_ = have_bases_changed_ = has_news_ = true;
   most_members_ = std::max<uint32_t>(most_members_, assignment.members.size());
 }
@@ -49,11 +55,12 @@ void Leader::begin(search::Links& links) {
   first_members_ = assignment_.members.size();
   earlier_states_ = totals_.found > 0 ? states() : earlier_states_;
   saving_ = {};
+  wave_ = {};
   totals_ = measured_ = {};
   lap_.reset();
   ranges_.reset();
-  measured_us_ = setup_.now_us();
-  surveyed_us_ = below_line_ = line_ = audited_line_ = 0;
+  begun_us_ = measured_us_ = setup_.now_us();
+  longest_survey_us_ = surveyed_us_ = below_line_ = line_ = audited_line_ = 0;
   has_new_assignment_ = has_news_ = true;
 }
 
@@ -76,8 +83,13 @@ uint64_t Leader::news_gap_us() const {
   return std::max(pace_.report_us, 4 * (round_us + round_us * told_bytes_ / kBytesOfAMessage));
 }
 
-void Leader::spare_self(std::vector<MemberId>& members) const {
-  if (members.size() >= kMembersOfAFreeLeader) std::erase(members, setup_.config.self);
+bool Leader::is_spared(MemberId member) const {
+  return small_.contains(member) || (member == setup_.config.self && hands_.size() >= kMembersOfAFreeLeader);
+}
+
+void Leader::spare_some(std::vector<MemberId>& members) const {
+  const auto is_left_out = [&](MemberId member) { return is_spared(member); };
+  if (!std::ranges::all_of(members, is_left_out)) std::erase_if(members, is_left_out);
 }
 
 void Leader::tell_all(News news) {
@@ -99,13 +111,16 @@ void Leader::tell_all(News news) {
 // One that was lost and is listed again sits the epoch out.
 void Leader::regroup() {
   std::map<MemberId, bool> listed;  // Whether each is leaving.
-  for (const MemberId member : assignment_.members) listed[member] = false;
+  for (const MemberId member : assignment_.members) listed[member] = is_benched(member);
   for (const MemberId member : assignment_.leaving) listed[member] = true;
   const size_t stayers = assignment_.members.size();
   const bool keeps_ranges = ranges_ && plan_lap(lap_->base, setup_.config, stayers, is_tight_).by_ranges;
-  if (!takeover_ && !keeps_ranges && saving_.restored_states == 0 &&
-      assignment_.leader == setup_.config.self && stayers >= 2 * first_members_ &&
-      totals_.searching_us < stayers * pace_.young_us)
+  is_outgrown_ = !takeover_ && !keeps_ranges && saving_.restored_states == 0 &&
+                 assignment_.leader == setup_.config.self && stayers >= 2 * first_members_ &&
+                 totals_.searching_us < stayers * pace_.young_us;
+  // A long proof has narrow bands, and so can end its lap and keep what it has done.
+  const bool is_long = setup_.config.final_progress >= setup_.config.tuning.long_progress;
+  if (is_outgrown_ && !(is_long && lap_ && level() > lap_->base.line))
     return start_afresh("its group has grown");
   std::vector<MemberId> unlisted;
   std::vector<MemberId> lost;
@@ -153,25 +168,38 @@ void Leader::survey() {
   if (!lap_) choose_lap();
   const Bands& bands = lap_->bands;
   const bool is_base_at_risk = setup_.has_log() && has_heard_all() && bases_.lacks_copies(lap_->base);
+  const bool is_skipped = first_members_ == 1 || ranges_ ||
+                          ((is_base_at_risk || hints_.lap_us < hints_.survey_us) &&
+                           lap_->base.entries.count < setup_.config.memory_bytes / kMemoryPerLoneEntry);
   std::set<uint32_t> due;
   for (uint32_t band = 0; band < bands.count; ++band) {
-    if (first_members_ == 1 || ranges_ || is_base_at_risk) surveyed_.try_emplace(band, 1);
+    if (is_skipped) surveyed_.try_emplace(band, 1);
     if (!surveyed_.contains(band)) due.insert(band);
   }
-  for (const auto& [member, hand] : hands_) due.erase(hand.band.value_or(bands.count));
+  // A band that has taken far longer than the others is given to a second member.
+  for (const auto& [member, hand] : hands_) {
+    if (longest_survey_us_ == 0 || now_us_ - hand.band_us < kSurveysOfALaggard * longest_survey_us_)
+      due.erase(hand.band.value_or(bands.count));
+  }
   const auto plots =
       static_cast<uint32_t>(first_members_ * std::max(1U, kLeastPlotsForAMember / bands.count));
   for (auto& [member, hand] : hands_) {
     if (due.empty() || hand.band || hand.is_leaving || !hand.has_obeyed()) continue;
     hand.band = due.extract(std::prev(due.end())).value();  // The last takes longest.
+    hand.band_us = now_us_;
     order(member,
           SurveyOrder{*hand.band, std::min(plots * setup_.config.tuning.survey_states, kMostSurveyStates),
                       plots, *lap_});
   }
-  if (surveyed_.size() < bands.count || !hands_.at(setup_.config.self).has_obeyed()) return;
+  // Even the leader's own survey is not waited for, if another has done that band.
+  const auto can_take_cells = [](const auto& entry) {
+    return entry.second.has_obeyed() && !entry.second.is_leaving;
+  };
+  if (surveyed_.size() < bands.count || std::ranges::none_of(hands_, can_take_cells)) return;
   if (surveyed_us_ == 0) surveyed_us_ = now_us_;
-  const bool are_all_here =
-      std::ranges::all_of(hands_, [](const auto& entry) { return entry.second.has_obeyed(); });
+  if (!is_skipped) hints_.survey_us = surveyed_us_ - begun_us_;
+  const bool are_all_here = std::ranges::all_of(
+      hands_, [](const auto& entry) { return entry.second.has_obeyed() || entry.second.band; });
   if (!are_all_here && !ranges_ && now_us_ - surveyed_us_ < pace_.gather_us) return;
   ranges_ ? ranges_->list_unowned() : deal();
   begin_search();
@@ -183,7 +211,7 @@ void Leader::deal() {
   for (const auto& [member, hand] : hands_) {
     if (hand.has_obeyed() && !hand.is_leaving) present.push_back(member);
   }
-  spare_self(present);
+  spare_some(present);
   for (const auto& [band, plots] : surveyed_) {
     uint64_t total = 1;
     for (const Plot& plot : plots) total += plot.states;
@@ -202,6 +230,7 @@ void Leader::deal() {
 
 void Leader::begin_search() {
   deals_ = 1;
+  begun_us_ = now_us_;
   saving_.since_us = std::exchange(unsaved_since_us_, {}).value_or(now_us_);
   course_ = Course::kSearching;
 }
@@ -218,7 +247,8 @@ void Leader::admit_newcomers() {
                 .deals = deals_,
                 .due_bands = due_bands_,
                 .horizon = horizon_,
-                .lap = lap_};
+                .lap = lap_,
+                .wave = wave_};
       std::vector<Move> moves;
       for (const Node leaf : tree_.leaves_of(kRoot)) {
         if (tree_.owner(leaf) != kNobody) moves.push_back(tree_.move_of(leaf));
@@ -256,7 +286,7 @@ void Leader::find_heirs() {
   }
   std::ranges::sort(heirs, {},
                     [&](MemberId heir) { return std::pair(hands_.at(heir).report.backlog_us, heir); });
-  spare_self(heirs);
+  spare_some(heirs);
   share_out_orphans(heirs);
   ++deals_;
   tell_all({.has_heirs = true});
@@ -275,9 +305,9 @@ bool Leader::are_gifts_settled() const {
 }
 
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
-// can have woken a member since.
+// can have woken a member since. The leader, which may have the initial state to file, is among them:
+// restore() waits for its answer, even before a survey, and all that have answered are admitted by now.
 bool Leader::is_quiet() const {
-  if (!hands_.at(setup_.config.self).has_started()) return false;  // It may have the initial state to file.
   uint64_t in_transit = 0;
   for (const auto& [member, hand] : hands_) {
     if (!hand.has_started()) continue;
@@ -355,6 +385,19 @@ void Leader::run_out_of_room(const std::string& why) {
   course_ = may_grow ? Course::kNeedsRoom : Course::kNeedsLevels;
 }
 
+// One with so much room has run out. True if the others have far more, and it had not been spared.
+bool Leader::spare_small(uint64_t usable_bytes) {
+  std::set<MemberId> small = small_;
+  uint64_t small_bytes = 0;
+  uint64_t other_bytes = 0;
+  for (const auto& [member, hand] : hands_) {
+    const bool is_small = hand.has_answered() && hand.report.usable_bytes <= usable_bytes;
+    if (is_small) small.insert(member);
+    (is_small ? small_bytes : other_bytes) += hand.is_leaving ? 0 : hand.report.usable_bytes;
+  }
+  return other_bytes > kOthersPerSmall * small_bytes && std::exchange(small_, small) != small;
+}
+
 void Leader::suffer(const Setback& setback) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its cells, since {}", setback.what);
@@ -378,9 +421,16 @@ void Leader::suffer(const Setback& setback) {
 void Leader::take(MemberId from, Report report) {
   const auto found = hands_.find(from);
   if (found == hands_.end() || !is_in_epoch()) return;
+  if (report.setback && report.setback->kind == Setback::kNoRoom &&
+      spare_small(found->second.report.usable_bytes))
+    return start_afresh(report.setback->what);
   if (report.setback) return suffer(*report.setback);
   if (!take_stock(from, report) || !is_in_epoch()) return;
   Hand& hand = found->second;
+  hand.heard_us = now_us_;
+  hand.called_us = 0;
+  silent_.erase(from);
+  unanswered_us_.erase(from);
   try {
     for (Move& move : unpack(report.moves)) {
       if (tree_.apply(move) && !lost_.contains(move.owner)) untold_.push_back(std::move(move));
@@ -390,6 +440,8 @@ void Leader::take(MemberId from, Report report) {
   }
   for (Surveyed& surveyed : report.surveyed) {
     surveyed_[surveyed.band] = std::move(surveyed.plots);
+    if (longest_survey_us_ == 0 || now_us_ - hand.band_us < kSurveysOfALaggard * longest_survey_us_)
+      longest_survey_us_ = std::max(longest_survey_us_, now_us_ - hand.band_us + 1);
     hand.band.reset();
   }
   if (report.labels) take_labels(hand, *std::move(report.labels));
@@ -428,6 +480,8 @@ void Leader::act() {
 bool Leader::work() {
   now_us_ = setup_.now_us();
   if (!is_in_epoch()) return false;
+  leave_out_laggards();
+  note_waiting();
   if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us())
     tell_all({.is_awaited = lap_->by_ranges});
   if (!has_news_ && course_ >= Course::kSearching) return false;

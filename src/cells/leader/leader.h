@@ -16,6 +16,7 @@
 
 #include "cells/leader/bases.h"
 #include "cells/leader/ranges.h"
+#include "cells/leader/spread.h"
 #include "search/links/links.h"
 
 namespace ringcheck::cells {
@@ -67,16 +68,21 @@ class Leader {
     bool is_restoring = false;  // It has a part in this epoch's restore.
     bool is_saving = false;
     bool has_told_stock = false;
-    uint64_t ordered_cut = 0;  // The last that it was to save.
+    uint64_t ordered_cut = 0;  // The last that it was to save,
+    uint64_t saved_at = 0;     // and the order for that.
     uint64_t orders = 0;
-    uint64_t awaited_order = 0;    // The last that it must answer.
-    uint64_t started_at = 0;       // The order with which it did.
-    uint64_t resumed_at = 0;       // Before this order, its reports do not show its backlog.
-    uint64_t swift_us = 0;         // When it last was no straggler.
+    uint64_t awaited_order = 0;  // The last that it must answer.
+    uint64_t started_at = 0;     // The order with which it did.
+    uint64_t resumed_at = 0;     // Before this order, its reports do not show its backlog.
+    uint64_t dealt_at = 0;       // The order with its last range.
+    uint64_t heard_us = 0;
+    uint64_t called_us = 0;        // When it was asked for a sign of life, if it has given none.
     uint64_t asked = 0;            // Its Report::answers once the last gift that was ordered for it has come.
     uint64_t relieved_us = 0;      // When it last had to give for room.
+    uint64_t offered_ahead = 0;    // It had so many when it was last to give some. It may be unable to.
     MemberId giver = 0;            // While the last such order is unanswered.
-    std::optional<uint32_t> band;  // That it is surveying.
+    std::optional<uint32_t> band;  // That it is surveying,
+    uint64_t band_us = 0;          // and since when.
     uint64_t audited_at = 0;       // The order that called the audit in hand, if it has a part in that.
     std::optional<Statement> statement;
   };
@@ -92,6 +98,7 @@ class Leader {
     uint64_t progress = 0;
     uint64_t searching_us = 0;
     uint64_t scouting_us = 0;
+    uint64_t expanding_us = 0;
     uint64_t backlog_us = 0;
     uint64_t memory_bytes = 0;
     uint32_t least_band = kMostBands;
@@ -99,6 +106,8 @@ class Leader {
     uint32_t pinned_bands = 0;
     bool is_short_of_memory = false;
     bool has_many_copies = false;
+    bool has_debts = false;
+    uint32_t retired_bands = 0;
   };
 
   // The images of one cut that members have.
@@ -118,18 +127,20 @@ class Leader {
     bool is_held = false;
     bool is_current = false;  // Nothing has changed since the last cut.
     bool is_whole = false;    // That cut is.
-    bool is_owed = false;     // Leavers have images of the best cut.
+    bool is_owed = false;     // Leavers have images.
     bool has_late_offer = false;
     uint64_t cut = 0;
-    uint64_t since_us = 0;      // It has been held, or has searched.
-    uint64_t held_us = 0;       // For the last cut.
+    uint64_t since_us = 0;      // When the last cut began,
+    uint64_t taken_us = 0;      // and the longest that a member wrote for it.
     uint64_t searching_us = 0;  // That the last whole one has.
     uint64_t restored_states = 0;
     uint32_t refusals = 0;  // So many cuts in a row have lacked the image of a member that is present.
   };
 
   uint64_t news_gap_us() const;
-  void spare_self(std::vector<MemberId>& members) const;
+  bool is_spared(MemberId member) const;  // It gets no cells, if others can take them.
+  void spare_some(std::vector<MemberId>& members) const;
+  bool spare_small(uint64_t usable_bytes);
   static std::string letter_of(const Order& order) { return search::encode(Letter(order)); }
   void send(MemberId member, const std::string& letter, bool is_awaited);
   void order(MemberId member, const Order& order, bool is_awaited = true) {
@@ -153,10 +164,11 @@ class Leader {
   bool are_gifts_settled() const;
   bool is_quiet() const;
   void balance();
-  void order_gift(MemberId giver, MemberId to);
+  void order_gift(MemberId giver, MemberId to, bool is_ahead = false);
   bool is_crowded(const Hand& hand) const;
   bool may_be_given(MemberId member, const Hand& hand) const;
   void relieve_crowded();
+  void even_out_ahead();
   void call_audit(uint32_t line, bool ends_lap);
   bool has_all_statements() const;
   void judge_audit();
@@ -169,25 +181,35 @@ class Leader {
   void take_labels(Hand& hand, std::vector<Label> labels);
   bool restore();
   void end_restoring();
-  uint64_t checkpoint_gap_us() const;
+  bool is_checkpoint_worth_it() const;
   bool is_handing_over_cheaper() const;
   void dismiss_leavers();
   void hold(bool is_held);
   void make_cut();
+  void seal_cut();
   void settle_cut();
   bool tend_checkpoints();
 
   bool is_suspended() const;
   bool is_released(MemberId leaver) const;
   void find_stragglers();
+  bool is_straggler(MemberId member) const;
+  uint32_t level() const;  // As in MemberStatus.
   void add_up();
   void forecast(uint64_t now_us);
+  void note_waiting();
   // The entries of a base have been found, even before they are filed.
   uint64_t states() const {
     return lap_ ? lap_->base.below.count + std::max(totals_.found, lap_->base.entries.count) : totals_.found;
   }
 
+  // These are in laggards.cc.
+  bool is_benched(MemberId member) const;
+  void leave_out_laggards();
+
   // These are in laps.cc.
+  bool has_short_values() const;  // Of a long proof.
+  bool has_short_ranges() const { return ranges_ && has_short_values(); }
   bool has_heard_all() const;
   bool awaits_base();
   void choose_lap();
@@ -222,6 +244,16 @@ class Leader {
   uint64_t earlier_states_ = 0;               // That the last epoch had found.
   shard::Progress furthest_line_ = 0;         // Of a base that may still be whole.
   std::optional<uint64_t> unsaved_since_us_;  // As Saving::since_us, between two laps.
+  std::set<MemberId> small_;
+  std::map<MemberId, uint64_t> slow_since_;
+  std::set<MemberId> silent_;                   // It has left these out, and not heard from them since.
+  std::map<MemberId, uint64_t> benched_;        // Slow ones, and until when.
+  std::map<MemberId, uint64_t> unanswered_us_;  // How long each has ignored its greetings.
+  uint32_t fruitless_dismissals_ = 0;           // Since the line last moved.
+  uint64_t listened_us_ = 0;
+  uint64_t watched_us_ = 0;            // When it last looked whether the group waits,
+  uint64_t watched_searching_us_ = 0;  // and what the members had searched by then.
+  Spread spread_;
 
   // The epoch.
   search::Links* links_ = nullptr;
@@ -236,11 +268,12 @@ class Leader {
   Base next_base_;
   std::map<uint32_t, std::vector<Plot>> surveyed_;
   size_t first_members_ = 0;  // For so many the bands were divided.
+  bool is_outgrown_ = false;  // The group has far more, and the search is young.
   uint32_t deals_ = 0;
   std::optional<Takeover> takeover_;
   std::set<MemberId> involved_;  // As in Stock.
   uint64_t least_version_ = 0;   // For an orphan.
-  uint64_t begun_us_ = 0;
+  uint64_t begun_us_ = 0;        // The epoch, and then its search.
   Tree tree_;
   std::vector<Move> untold_;
   uint32_t line_ = 0;          // So many bands have passed an audit.
@@ -253,6 +286,7 @@ class Leader {
   uint64_t short_us_ = 0;  // When memory last was.
   uint64_t most_memory_bytes_ = 0;
   Saving saving_;
+  Wave wave_;
   Totals totals_;
   bool has_news_ = false;
   uint64_t now_us_ = 0;
@@ -260,6 +294,7 @@ class Leader {
   uint64_t told_us_ = 0;
   uint64_t told_bytes_ = 0;
   uint64_t surveyed_us_ = 0;
+  uint64_t longest_survey_us_ = 0;
 
   Totals measured_;
   uint64_t measured_us_ = 0;

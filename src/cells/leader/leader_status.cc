@@ -1,7 +1,11 @@
 // What the leader tells the scheduler.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <ranges>
+#include <tuple>
 
 #include "cells/leader/leader.h"
 
@@ -13,26 +17,64 @@ constexpr double kLatelyUs = 2'000'000;
 constexpr double kMostAhead = 8;  // Times the work so far.
 constexpr double kManyCopiesFill = 0.2;
 constexpr double kValuesOfAMember = 4;  // For ranges to pay.
+constexpr double kRangesToJudge = 14;   // By their time.
+constexpr uint64_t kStatesForAMean = 100'000;
 constexpr size_t kLeastSpeeds = 3;
 constexpr double kStragglersSpeed =
     0.25;                           // Of the median, for as long as a silent peer takes to be suspected.
 constexpr double kRoomShare = 0.6;  // Of a member's memory and disk, since members fill unevenly.
+constexpr size_t kLeastWatchedMembers = 16;
+constexpr uint64_t kWaitingPerSearching = 4;
+
+const char* words_for(Leader::Course course) {
+  using enum Leader::Course;
+  switch (course) {
+    case kSurveying:
+      return "surveys";
+    case kRestoring:
+      return "restores";
+    case kTakingStock:
+      return "takes stock";
+    case kFencing:
+      return "recovers";
+    case kAuditing:
+      return "ends an audit";
+    case kEndingLap:
+      return "ends a lap";
+    default:
+      return "searches";
+  }
+}
 
 }  // namespace
 
-// Work leaves a slow member by itself, but states for its cells still come, and hold their senders up. Speed
-// is in counted work, since some cells' states are dearer than others'.
+// Work leaves a slow member by itself, but states for its cells still come, and hold their senders up. It
+// must be slow both in states and in counted work, since some cells' states are dearer than others'.
 void Leader::find_stragglers() {
-  std::vector<double> speeds;
+  const auto least = [&](double Report::* rate) {
+    std::vector<double> rates;
+    for (const auto& [member, hand] : hands_) {
+      if (hand.report.speed > 0) rates.push_back(hand.report.*rate);
+    }
+    const auto middle = rates.begin() + std::ssize(rates) / 2;
+    std::ranges::nth_element(rates, middle);
+    return rates.size() < kLeastSpeeds ? 0 : *middle * kStragglersSpeed;
+  };
+  const double least_speed = least(&Report::speed);
+  const double least_pace = least(&Report::pace);
   for (const auto& [member, hand] : hands_) {
-    if (hand.report.speed > 0) speeds.push_back(hand.report.speed);
+    if (hand.report.speed == 0 || least_speed == 0) continue;  // What an earlier lap has shown then stands.
+    if (hand.report.speed < least_speed && hand.report.pace < least_pace) {
+      slow_since_.try_emplace(member, now_us_);
+    } else {
+      slow_since_.erase(member);
+    }
   }
-  const auto middle = speeds.begin() + std::ssize(speeds) / 2;
-  std::ranges::nth_element(speeds, middle);
-  const double least = speeds.size() < kLeastSpeeds ? 0 : *middle * kStragglersSpeed;
-  for (auto& [member, hand] : hands_) {
-    if (hand.report.speed == 0 || hand.report.speed >= least || hand.swift_us == 0) hand.swift_us = now_us_;
-  }
+}
+
+bool Leader::is_straggler(MemberId member) const {
+  const auto found = slow_since_.find(member);
+  return found != slow_since_.end() && acted_us_ - found->second >= setup_.config.tuning.suspect_after_us;
 }
 
 void Leader::add_up() {
@@ -51,6 +93,9 @@ void Leader::add_up() {
     totals_.mean_fill += hand.report.fill / static_cast<double>(hands_.size());
     totals_.pinned_bands = std::max(totals_.pinned_bands, hand.report.pinned_bands);
     totals_.has_many_copies = totals_.has_many_copies || hand.report.copies_fill > kManyCopiesFill;
+    totals_.expanding_us += hand.report.expanding_us;
+    totals_.retired_bands = std::max(totals_.retired_bands, hand.report.retired_bands);
+    totals_.has_debts = totals_.has_debts || hand.report.has_debts;
     totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.fill > kShortFill;
   }
   find_stragglers();
@@ -74,11 +119,53 @@ void Leader::forecast(uint64_t now_us) {
   const double value_us = ranges_ ? ranges_->hints().value_us : 0;
   ahead_us_ =
       std::max({worked_us * ahead, static_cast<double>(totals_.backlog_us), value_us * (last - progress_)});
+  if (ranges_ && course_ == Course::kSearching) {
+    const auto us = static_cast<double>(passed_us);
+    spread_.add(
+        {us, us * static_cast<double>(hands_.size()),
+         static_cast<double>(totals_.expanding_us - std::min(totals_.expanding_us, before.expanding_us))},
+        kRangesToJudge * static_cast<double>(setup_.config.tuning.range_us));
+  }
   // It never falls, since a member that leaves takes its work with it.
   const double fed = std::max(static_cast<double>(totals_.backlog_us) / static_cast<double>(pace_.hungry_us),
                               ranges_ ? (last - progress_) / kValuesOfAMember : 0);
   useful_members_ =
       std::max(useful_members_, static_cast<uint32_t>(std::min({ahead_us_ / kUsefulUs, fed, 1e6})));
+}
+
+// One member can hold up a thousand, so the log says which, and what it has to do.
+void Leader::note_waiting() {
+  const uint64_t passed_us = now_us_ - std::max(watched_us_, begun_us_);
+  if (now_us_ < begun_us_ || passed_us < setup_.config.tuning.suspect_after_us / 2 || !note_.empty()) return;
+  watched_us_ = now_us_;
+  const uint64_t before_us = std::exchange(watched_searching_us_, totals_.searching_us);
+  const uint64_t searched_us = totals_.searching_us - (before_us > totals_.searching_us ? 0 : before_us);
+  if (hands_.size() < kLeastWatchedMembers || kWaitingPerSearching * searched_us > passed_us * hands_.size())
+    return;
+  const auto count = [&](const auto& holds) {
+    return std::ranges::count_if(hands_ | std::views::values, holds);
+  };
+  const auto tell_of_most = [&](const auto& measure) {
+    const auto& [member, hand] =
+        *std::ranges::max_element(hands_, {}, [&](const auto& entry) { return measure(entry.second); });
+    return fmt::format("{:04x}, last heard {} ms ago, with {} ms of work, {} states ahead and {} MiB",
+                       member & UINT16_MAX, (now_us_ - std::max(hand.heard_us, begun_us_)) / 1000,
+                       hand.report.backlog_us / 1000, hand.report.ahead, hand.report.memory_bytes >> 20);
+  };
+  std::string doing = words_for(course_);
+  if (saving_.is_held) doing += ", held";
+  if (saving_.stage != Saving::kNone) doing += ", saving";
+  const auto silence = [](const Hand& hand) {
+    return std::tuple(!hand.has_obeyed(), !hand.report.is_idle, ~hand.heard_us);
+  };
+  note_ = fmt::format("has mostly waited for {} ms, and now {}, at band {} of {}: ", passed_us / 1000, doing,
+                      line_, horizon_);
+  note_ += fmt::format("of {} members, {} are busy and {} owe an answer; ", hands_.size(),
+                       count([](const Hand& hand) { return !hand.report.is_idle; }),
+                       count([](const Hand& hand) { return !hand.has_obeyed(); }));
+  note_ += fmt::format("the most silent is {}; the busiest is {}", tell_of_most(silence),
+                       tell_of_most([](const Hand& hand) { return hand.report.backlog_us; }));
+  if (course_ == Course::kEndingLap) note_ += "; " + bases_.describe(next_base_);
 }
 
 SearchOutcome Leader::outcome_so_far(std::string reason, Cause cause) const {
@@ -101,7 +188,14 @@ bool Leader::is_released(MemberId leaver) const {
   const auto hand = hands_.find(leaver);
   return is_in_epoch() && course_ >= Course::kSearching && hand != hands_.end() &&
          hand->second.has_answered() && !hand->second.has_started() && !has_last_copy(leaver) &&
-         !saving_.has_late_offer && !(saving_.is_owed && hand->second.is_restoring);
+         !saving_.has_late_offer && !(saving_.is_owed && !hand->second.labels.empty());
+}
+
+// Where values are shared, the line can lag far behind most of the work.
+uint32_t Leader::level() const {
+  const uint32_t line = lap_ ? lap_->bands.start_of(std::max(line_, totals_.retired_bands)) : furthest_line_;
+  const bool has_mean = !ranges_ && totals_.expanded >= kStatesForAMean;
+  return std::max(line, has_mean ? static_cast<uint32_t>(progress_) : 0);
 }
 
 void Leader::describe(MemberStatus& status) const {
@@ -110,11 +204,15 @@ void Leader::describe(MemberStatus& status) const {
                  : is_suspended()                                     ? MemberPhase::kSuspended
                  : course_ >= Course::kSearching || unsaved_since_us_ ? MemberPhase::kSearching
                                                                       : MemberPhase::kForming;
-  status.closed_levels = status.level = static_cast<uint32_t>(progress_);
-  status.states = course_ < Course::kSearching ? std::max(states(), earlier_states_) : states();
+  status.closed_levels = status.level = level();
+  status.states = course_ < Course::kSearching
+                      ? std::max({states(), earlier_states_, saving_.restored_states})
+                      : states();
   status.width = totals_.found - std::min(totals_.found, totals_.expanded);
   status.states_per_second = states_per_second_;
   status.ahead_s = ahead_us_ / 1e6;
+  if (totals_.expanded > 0)
+    status.state_s = static_cast<double>(totals_.searching_us) / 1e6 / static_cast<double>(totals_.expanded);
   const auto members = static_cast<double>(std::max<size_t>(hands_.size(), 1));
   const uint64_t unsaved_us = totals_.searching_us - std::min(totals_.searching_us, saving_.searching_us);
   const bool is_saved = course_ < Course::kTakingStock || (saving_.is_current && saving_.is_whole);
@@ -132,11 +230,15 @@ void Leader::describe(MemberStatus& status) const {
       static_cast<uint32_t>(std::max(1.0, std::ceil(static_cast<double>(totals_.memory_bytes) / room_bytes)));
   if (course_ == Course::kNeedsRoom)
     status.needed_members = std::max<uint32_t>(status.needed_members, 2 * assignment_.members.size());
-  status.useful_members = std::max(useful_members_, status.needed_members);
+  status.useful_members = std::max(std::min(useful_members_, ranges_ ? spread_.most_members() : UINT32_MAX),
+                                   status.needed_members);
   for (const auto& [member, hand] : hands_) {
-    if (hand.swift_us != 0 && acted_us_ - hand.swift_us >= tuning.suspect_after_us)
-      status.slow.push_back(member);
+    if (is_straggler(member) && !is_benched(member)) status.slow.push_back(member);
   }
+  for (const auto& [member, until_us] : benched_) {
+    if (is_benched(member)) status.slow.push_back(member);
+  }
+  status.suspects.assign(silent_.begin(), silent_.end());
   std::ranges::copy_if(assignment_.leaving, std::back_inserter(status.released),
                        [&](MemberId leaver) { return is_released(leaver); });
 }

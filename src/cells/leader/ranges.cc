@@ -11,11 +11,13 @@ constexpr double kBytesOfAState = 64;
 constexpr double kRangesPerMemory = 16;
 constexpr double kBandsPerMemory = 8;
 
-constexpr double kRangesOfABand = 2;  // For each member.
+constexpr double kRangesOfABand = 3;  // For each member.
 constexpr double kMostRangeValues = 1024;
-constexpr double kMostRangesOfAValue = 4;  // By their time. A larger value is shared by the group.
-constexpr double kValuesForRanges = 4;     // For each member. With fewer, values are shared too,
-constexpr double kLeastSharedGaps = 64;    // unless a member's share would be under so many Pace::message_us.
+// By their time. A larger value is shared by the group, but a large group would mostly wait for its messages.
+constexpr double kMostRangesOfAValue = 4;
+constexpr double kMostRangesInALargeGroup = 6;
+constexpr double kMembersPerRange = 16;
+constexpr double kValuesForRanges = 4;     // For each member. With fewer, values of unknown size are shared.
 constexpr double kRangesOfAWideBand = 16;  // By their time, for each member.
 constexpr uint64_t kFirstWideValues = 2;   // Of a band, while nothing is known.
 
@@ -46,10 +48,11 @@ Lap plan_lap(Base base, const MemberConfig& config, size_t members, bool is_tigh
   const uint64_t last = std::max<uint64_t>(shard::capped_progress(config.final_progress), base.line);
   const bool has_values = static_cast<double>(last - base.line) >= kValuesForRanges * group;
   const bool is_known = hints.value_states > 0;
-  const bool is_thin = is_known && hints.value_us < group * kLeastSharedGaps * config.tuning.message_us;
+  const double most_ranges =
+      std::clamp(group / kMembersPerRange, kMostRangesOfAValue, kMostRangesInALargeGroup);
   const bool by_ranges = !is_tight && config.final_progress >= config.tuning.long_progress &&
-                         (has_values || is_thin) &&
-                         values_for(hints, config, kMostRangesOfAValue, kBandsPerMemory) >= 1;
+                         (has_values || is_known) &&
+                         values_for(hints, config, most_ranges, kBandsPerMemory) >= 1;
   const double values = is_tight    ? 1
                         : by_ranges ? 2 * group * kRangesOfABand * range_values(hints, config) - 1
                         : is_known  ? group * values_for(hints, config, kRangesOfAWideBand, kBandsPerMemory)

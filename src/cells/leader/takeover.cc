@@ -2,7 +2,8 @@
 //
 // Each member stops obeying the old leader, and tells which cells it owns. Those who are no longer listed are
 // then fenced off like any that are lost. Once no gift is on its way, a leaf that nobody has claimed is an
-// orphan. If the old leader went while only some had heard of a deal, the search starts afresh.
+// orphan. Nothing is taken from a stranger that is not listed, since it may give cells that have been dealt
+// again. If the old leader went while only some had heard of a deal, the search starts afresh.
 #include <algorithm>
 
 #include "cells/leader/leader.h"
@@ -17,8 +18,9 @@ constexpr uint64_t kSuspicionsToWait = 6;  // It may be one that the others have
 void Leader::take_over(search::Links& links) {
   begin(links);
   course_ = Course::kTakingStock;
-  takeover_ = {assignment_.term, setup_.config.self};
-  begun_us_ = setup_.now_us();
+  takeover_ = {assignment_.term, setup_.config.self, assignment_.members};
+  std::ranges::copy(assignment_.leaving, std::back_inserter(takeover_->listed));
+  wave_ = {assignment_.term};
 }
 
 // A member with no cells may have been known only to the old leader, and yet have had states to send.

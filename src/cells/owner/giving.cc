@@ -22,7 +22,11 @@ struct Offer {
   double price = INFINITY;
 };
 
-Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_states) {
+uint64_t backlog_on_offer(const Holdings& holdings, const Cell& cell, const Terms& terms) {
+  return (cell.band >= holdings.due_bands) == terms.is_ahead ? cell.backlog() : 0;
+}
+
+Offer best_offer(const Holdings& holdings, uint64_t wanted, const Terms& terms) {
   const Tree& tree = holdings.tree();
   const uint64_t most_states = holdings.most_cell_states() / kGiftsPerFullCell;
   std::vector<Offer> offers(tree.size());
@@ -37,24 +41,24 @@ Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_state
       }
     } else if (const Cell* cell = holdings.cell_at(node)) {
       offer.states = cell->is_pinned ? most_states + 1 : cell->states;
-      offer.backlog = cell->band < holdings.due_bands ? cell->backlog() : 0;
+      offer.backlog = backlog_on_offer(holdings, *cell, terms);
     } else if (!holdings.owns(node)) {
       offer.states = most_states + 1;
     }
     if (offer.states > most_states || offer.backlog == 0 || offer.backlog >= 2 * wanted) continue;
     offer.gain = std::min(offer.backlog, 2 * wanted - offer.backlog);
-    offer.price = static_cast<double>(offer.states + fixed_states) / static_cast<double>(offer.gain);
+    offer.price = static_cast<double>(offer.states + terms.fixed_states) / static_cast<double>(offer.gain);
     if (offer.price < best.price) best = offer;
   }
   return best;
 }
 
 // Null if none can move.
-Cell* fullest_cell(const Holdings& holdings) {
+Cell* fullest_cell(const Holdings& holdings, const Terms& terms) {
   Cell* fullest = nullptr;
   for (Node node = 0; node < holdings.tree().size(); ++node) {
     Cell* cell = holdings.cell_at(node);
-    if (cell == nullptr || cell->is_pinned || cell->band >= holdings.due_bands) continue;
+    if (cell == nullptr || cell->is_pinned || backlog_on_offer(holdings, *cell, terms) == 0) continue;
     if (fullest == nullptr || cell->backlog() > fullest->backlog()) fullest = cell;
   }
   return fullest;
@@ -62,15 +66,15 @@ Cell* fullest_cell(const Holdings& holdings) {
 
 }  // namespace
 
-void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states, bool is_short_of_room) {
-  const uint64_t half = holdings.backlog() / 2;
+void share_work(Holdings& holdings, Peer& to, const Terms& terms) {
+  const uint64_t half = (terms.is_ahead ? holdings.backlog_ahead() : holdings.backlog()) / 2;
   bool has_split = false;
   for (uint64_t gifts = 0, given = 0; gifts < kMostGifts && 2 * given < half; ++gifts) {
-    Offer offer = best_offer(holdings, half - given, fixed_states);
+    Offer offer = best_offer(holdings, half - given, terms);
     const auto costs_over = [&](double price) {
       return offer.gain == 0 || static_cast<double>(offer.states) > price * static_cast<double>(offer.gain);
     };
-    Cell* const movable = fullest_cell(holdings);
+    Cell* const movable = fullest_cell(holdings, terms);
     if (movable == nullptr) return;
     Cell& fullest = *movable;
     const bool is_lumpy = fullest.backlog() > half - given && 4 * offer.gain < half - given;
@@ -79,9 +83,9 @@ void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states, bool is_sho
         kGiftsPerFullCell * fullest.states > holdings.most_cell_states() && costs_over(kGoodPrice);
     if ((is_lumpy || has_aged || is_too_large) && !std::exchange(has_split, true)) {
       holdings.split(fullest, true);
-      offer = best_offer(holdings, half - given, fixed_states);
+      offer = best_offer(holdings, half - given, terms);
     }
-    if (costs_over(is_short_of_room ? kGoodPrice : kMostPrice)) return;
+    if (costs_over(terms.is_short_of_room ? kGoodPrice : kMostPrice)) return;
     holdings.give(offer.node, to);
     given += offer.backlog;
   }

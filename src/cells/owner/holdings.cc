@@ -12,13 +12,21 @@ constexpr uint64_t kUsualStateBytes = 48;  // In a cell. A wider state takes abo
 constexpr uint64_t kCellsPerMemory = 64;
 constexpr uint64_t kLeastCellBytes = 2 << 20;  // The open blocks of smaller ones would fill the memory.
 constexpr uint64_t kCellsPerSmallMemory = 12;
+// The open blocks of a cell cannot go to disk. So once there are this many, they grow in place of splitting.
+constexpr uint64_t kMemoryPerCell = 256 << 10;
+constexpr uint64_t kLeastCells = 24;
+constexpr uint64_t kMemoryPerSplitState = 256;  // A split makes all its tables in memory.
 constexpr uint64_t kRestoresPerRelief = 64;
+// A processor fetches only so many lines at once, and would stand still at the prefetch of any more.
+constexpr size_t kProbesAhead = 12;
 constexpr uint64_t kTurnStates = 8192;
 constexpr size_t kMostCandidateBytes = 4 << 20;  // settle() takes them all in one call.
 constexpr size_t kMostSentLately = 1 << 17;
 constexpr uint64_t kMemoryPerSentLately = 4096;
 
 constexpr size_t kSampleStates = 512;
+constexpr size_t kLeastSampleStates = 32;
+constexpr size_t kStatesPerSampled = 16;
 constexpr uint64_t kSampleWork = 4'000'000;  // As Expansion::work. Further states give no steps.
 // No part of a split has more than one in so many of its sample.
 constexpr size_t kPartsBySize = 4;
@@ -39,6 +47,8 @@ Holdings::Holdings(const search::MemberSetup& setup, search::Steps& steps, Books
                    Post& post)
     : self_(setup.config.self),
       most_cell_states_(cell_states_for(setup.config, steps.words)),
+      most_cells_(std::max(kLeastCells, setup.config.memory_bytes / kMemoryPerCell)),
+      most_split_states_(std::max(2 * most_cell_states_, setup.config.memory_bytes / kMemoryPerSplitState)),
       steps_(steps),
       books_(books),
       store_(store),
@@ -61,7 +71,7 @@ void Holdings::apply(std::span<const Move> moves) {
 }
 
 std::vector<Node> Holdings::leaves_in(uint32_t band) {
-  std::vector<Node> leaves = tree_.leaves_of(tree_.follow(kRoot, bands_.path_to(band), self_));
+  std::vector<Node> leaves = tree_.leaves_of(node_at(bands_.path_to(band)));
   std::erase_if(leaves, [&](Node leaf) { return !owns(leaf); });
   return leaves;
 }
@@ -76,15 +86,19 @@ std::vector<Cell*> Holdings::live_cells() const {
 
 bool Holdings::has_all_logs() const { return std::ranges::none_of(live_cells(), &Cell::is_pinned); }
 
-uint32_t Holdings::pinned_bands() const {
+uint32_t Holdings::bands_up_to_last(bool Cell::* flag) const {
   uint32_t bands = 0;
   for (const std::unique_ptr<Cell>& cell : cells_)
-    bands = std::max(bands, cell && cell->is_pinned ? cell->band + 1 : 0);
+    bands = std::max(bands, cell && *cell.*flag ? cell->band + 1 : 0);
   return bands;
 }
 
 uint64_t Holdings::backlog() const {
   return std::reduce(backlogs_.begin(), backlogs_.begin() + std::min(due_bands, bands_.count));
+}
+
+uint64_t Holdings::backlog_ahead() const {
+  return std::reduce(backlogs_.begin(), backlogs_.end()) - backlog();
 }
 
 uint32_t Holdings::least_band() const {
@@ -195,11 +209,14 @@ void Holdings::probe(Sums* spared) {
     staying += static_cast<size_t>(probes_[index].partition != nullptr);
   }
   const auto leaving = std::span(away).first(count_ - staying);
-  for (const uint32_t index : std::span(here).first(staying)) {
+  const auto aim = [&](uint32_t index) {
     if (!places_[leaves_[index]].cell->is_retired && !probes_[index].aim()) throw std::bad_alloc();
-  }
+  };
+  std::ranges::for_each(std::span(here).first(std::min(staying, kProbesAhead)), aim);
   for (const uint32_t index : leaving) sent_lately_.prefetch(probes_[index].fingerprint);
-  for (const uint32_t index : std::span(here).first(staying)) {
+  for (size_t turn = 0; turn < staying; ++turn) {
+    if (turn + kProbesAhead < staying) aim(here[turn + kProbesAhead]);
+    const uint32_t index = here[turn];
     const shard::Probe& probe = probes_[index];
     const bool is_retired = static_cast<Cell&>(*probe.partition).is_retired;
     if (!is_retired && probe.may_be_on_disk()) [[unlikely]] {
@@ -222,19 +239,21 @@ void Holdings::probe(Sums* spared) {
   }
 }
 
-Sums Holdings::file_successors(std::span<const uint64_t> records, const Cell* from) {
+Sums Holdings::file_successors(std::span<const uint64_t> records, const Cell* from, shard::Progress least) {
   const Sums made = in_rounds(records, [&] {
+    Tag least_tag = UINT64_MAX;
+    for (const Tag tag : std::span(tags_).first(count_)) least_tag = std::min(least_tag, tag);
+    check_own_work(progress_in(least_tag) >= least, "a successor has less progress than the state before it");
     route(kRoot, from);
     probe(&books_.spared);
   });
-  check_own_work(from == nullptr || made.below(from->band).count == 0,
-                 "a successor has less progress than the state before it");
   books_.made += made;
   return made;
 }
 
 // A state that has come back, or is filed again, is never spared: it may be the very one that was sent.
 Sums Holdings::file(std::span<const uint64_t> records) {
+  store_.keep_up();
   return in_rounds(records, [&] {
     route(kRoot, nullptr);
     probe(nullptr);
@@ -262,12 +281,21 @@ std::span<uint64_t> Holdings::begin_batch(Cell& cell, std::span<uint64_t> room) 
   return records;
 }
 
-void Holdings::end_batch(Cell& cell, std::span<const uint64_t> records) {
-  const Sums sums = in_rounds(records, [&] {
-    for (const shard::Probe& probe : std::span(probes_).first(count_)) expanded_progress_ += probe.progress;
+Sums Holdings::look_up(Cell& cell, std::span<const uint64_t> records) {
+  return in_rounds(records, [&] {
+    for (shard::Probe& probe : std::span(probes_).first(count_)) {
+      probe.partition = &cell;
+      check_own_work(probe.aim(), shard::kChangedState);
+    }
+    for (const shard::Probe& probe : std::span(probes_).first(count_))
+      check_own_work(probe.slice->table.holds(probe.fingerprint) || probe.may_be_on_disk(),
+                     shard::kChangedState);
   });
-  cell.end_reading(sums.total());
-  books_.expanded += sums;
+}
+
+void Holdings::end_batch(Cell& cell, const Sums& expanded) {
+  cell.end_reading(expanded.total());
+  books_.expanded += expanded;
 }
 
 Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done) {
@@ -305,18 +333,20 @@ void Holdings::read(Pile& pile, const auto& visit) const {
 }
 
 void Holdings::rewind(Cell& cell) {
-  uint64_t before = 0;
+  Tally before;
   read(cell.frontier, [&](auto records) {
     in_rounds(records, [&] {
       for (const shard::Probe& probe : std::span(probes_).first(count_)) {
-        if (before++ >= cell.expanded) {
+        if (before.count == cell.expanded) {
           add_state(cell.found, probe);
         } else {
           cell.done.add(probe.record);
+          before += probe.fingerprint.tally(probe.progress);
         }
       }
     });
   });
+  check_own_work(before == cell.passed, shard::kChangedState);
   cell.forget_frontier();
 }
 
@@ -340,7 +370,8 @@ Sample Holdings::sample_of(Cell& cell, bool by_backlog) {
       next -= records.size();
     });
   };
-  const size_t places = by_backlog ? kSampleStates : kSampleStates / 2;
+  const size_t most = std::clamp<size_t>(cell.states / kStatesPerSampled, kLeastSampleStates, kSampleStates);
+  const size_t places = by_backlog ? most : most / 2;
   choose(cell.found, cell.backlog() / places + 1);
   if (!by_backlog) choose(cell.done, cell.done.size() / places + 1);
   std::ranges::sort(chosen);
@@ -352,6 +383,7 @@ Sample Holdings::sample_of(Cell& cell, bool by_backlog) {
     try_steps(steps_, state.data(), [&](const uint64_t* successor, shard::Fingerprint, Tag tag) {
       sample.add_step(successor, tag);
     });
+    check_own_work(steps_.fingerprinter.fingerprint(state.data()).high == rank, shard::kChangedState);
   }
   return sample;
 }
@@ -364,6 +396,8 @@ void Holdings::seal_logs(Node below) {
 }
 
 void Holdings::split(Cell& cell, bool by_backlog) {
+  store_.keep_up();
+  if (cell.is_pinned || cell.states > most_split_states_) return;
   settle();
   rewind(cell);
   const Sample sample = sample_of(cell, by_backlog);
@@ -379,7 +413,8 @@ void Holdings::split(Cell& cell, bool by_backlog) {
   const Tally before = old->tally();
   old->visited.retire(UINT32_MAX);
   Sums states;
-  read(old->done, [&](auto records) { states += restore(records, old->number, true); });
+  for (std::vector<uint64_t> room(kRound * steps_.words); old->done.size() > 0;)
+    states += restore(old->done.read(room), old->number, true);
   read(old->found, [&](auto records) { states += restore(records, old->number, false); });
   check_own_work(states.total() == before, shard::kChangedState);
   seal_logs(old->number);
@@ -389,7 +424,12 @@ bool Holdings::split_a_large_cell() {
   if (large_.empty()) return false;
   Cell* cell = cell_at(large_.back());
   large_.pop_back();
-  if (cell != nullptr && !cell->is_pinned) split(*cell, false);
+  if (cell == nullptr || cell->is_pinned) return true;
+  if (live_cells().size() < most_cells_) {
+    split(*cell, false);
+  } else {
+    cell->states_at_birth = cell->states;  // So it comes up again once it has grown.
+  }
   return true;
 }
 
@@ -401,6 +441,7 @@ void Holdings::retire(Cell& cell) {
 }
 
 void Holdings::inherit(std::span<const SavedLeaf> leaves) {
+  places_.assign(tree_.size(), {});
   for (const SavedLeaf& saved : leaves) {
     tree_.apply({saved.path, self_, 1});
     places_.resize(tree_.size());
@@ -444,16 +485,33 @@ void Holdings::give(Node node, Peer& to) {
     to.account.out.done.of_band[cell->band] += done;
     to.account.out.cells.of_band[cell->band] += states;
     if (!post_.keeps()) continue;
-    to.kept.take(cell->done);
+    to.vouched.take(cell->done);
     to.kept.take(cell->found);
   }
   tree_.apply(gift.move);
   places_.assign(tree_.size(), {});
-  to.gifts_in_transit += link_weight(self_, to.id);
-  post_.send(to, search::encode(Parcel::kGift, gift));
+  post_.send(to, Parcel::kGift, {}, search::encode(gift));
 }
 
-Move Holdings::accept(const Gift& gift, Peer& from) {
+void Holdings::receive(std::string_view states, Peer& from) {
+  search::Reader reader(states);
+  Tally sent;
+  Sums got;
+  reader(sent);
+  shard::RecordReader(reader.rest(), steps_.words).read([&](std::span<const uint64_t> records) {
+    got += file(records);
+    return true;
+  });
+  if (got.total() != sent)
+    throw search::Setback{search::Setback::kFailedCheck, "states have changed on their way"};
+  from.account.in.successors += got;
+}
+
+Move Holdings::accept(std::string_view bytes, Peer& from) {
+  std::optional<Gift> decoded = search::decode<Gift>(bytes);
+  if (!decoded) throw search::Setback{search::Setback::kFailedCheck, "a gift is malformed"};
+  Gift& gift = *decoded;
+  gift.move.owner = self_;  // It may be the heir of the one that was meant.
   const Node node = tree_.follow(kRoot, gift.move.path, self_);
   for (const Path& path : gift.leaves) tree_.follow(node, path, self_);
   apply({&gift.move, 1});
@@ -462,7 +520,7 @@ Move Holdings::accept(const Gift& gift, Peer& from) {
     for (const std::string& run : runs) {
       const uint64_t before = total.total().count;
       for_records(run, steps_.words, [&](auto records) { total += restore(records, node, is_done); });
-      if (is_done && post_.keeps()) from.trusted.add(run, total.total().count - before);
+      if (is_done && (post_.keeps() || from.is_lost)) from.trusted.add(run, total.total().count - before);
     }
     return total;
   };
@@ -472,7 +530,6 @@ Move Holdings::accept(const Gift& gift, Peer& from) {
   seal_logs(node);
   if (states.total() != gift.states)
     throw search::Setback{search::Setback::kFailedCheck, "a gift has changed"};
-  from.gifts_in_transit -= link_weight(from.id, self_);
   from.account.in.done += done;
   from.account.in.cells += states;
   return gift.move;

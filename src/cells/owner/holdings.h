@@ -27,28 +27,30 @@ class Holdings {
   Holdings(const search::MemberSetup& setup, search::Steps& steps, Books& books, Store& store, Post& post);
 
   const Tree& tree() const { return tree_; }
+  Node node_at(const Path& path) { return tree_.follow(kRoot, path, self_); }
   bool owns(Node leaf) const { return tree_.owner(leaf) == self_; }
   // Null if it is another's, or has no states.
   Cell* cell_at(Node leaf) const { return leaf < cells_.size() ? cells_[leaf].get() : nullptr; }
   std::vector<Cell*> live_cells() const;
   bool has_all_logs() const;  // No live cell is pinned.
-  void relieve() const { store_.relieve(); }
   shard::Overflow& overflow() { return overflow_; }
   const Bands& bands() const { return bands_; }
-  void begin(const Bands& bands);  // Before any state is filed.
-  uint32_t pinned_bands() const;   // As in Report.
+  void begin(const Bands& bands);                      // Before any state is filed.
+  uint32_t bands_up_to_last(bool Cell::* flag) const;  // Up to that of its last such cell.
   // The leaves that it owns in a band.
   std::vector<Node> leaves_in(uint32_t band);
-  uint64_t backlog() const;     // In the bands that are due.
-  uint32_t least_band() const;  // With any backlog, or else their count.
+  uint64_t backlog() const;        // In the bands that are due.
+  uint64_t backlog_ahead() const;  // In the others.
+  uint32_t least_band() const;     // With any backlog, or else their count.
   uint64_t most_cell_states() const { return most_cell_states_; }
   void apply(std::span<const Move> moves);
 
   uint32_t due_bands = kMostBands;
 
   // These give the sums of the records. The first enters them in the books as made, and the second leaves it
-  // to the caller to say where they came from. Most successors of a cell's states are in it again.
-  Sums file_successors(std::span<const uint64_t> records, const Cell* from);
+  // to the caller to say where they came from. Most successors of a cell's states are in it again, and none
+  // may have less progress than they.
+  Sums file_successors(std::span<const uint64_t> records, const Cell* from, shard::Progress least = 0);
   Sums file(std::span<const uint64_t> records);
 
   // A state that may be in a table on disk waits to be looked up with others, and is not yet entered as
@@ -60,9 +62,9 @@ class Holdings {
   Cell& next_cell();
   // Between these two, the cell must not be split or given away.
   std::span<uint64_t> begin_batch(Cell& cell, std::span<uint64_t> room);
-  void end_batch(Cell& cell, std::span<const uint64_t> records);
+  void end_batch(Cell& cell, const Sums& expanded);
+  Sums look_up(Cell& cell, std::span<const uint64_t> records);  // Throws FailedCheck unless it has them.
   Sums sums_of(std::span<const uint64_t> records);
-  uint64_t expanded_progress() const { return expanded_progress_; }
 
   // No batch may be midway in any of the rest.
 
@@ -75,8 +77,9 @@ class Holdings {
   // Passes on all its states, as runs of records.
   void for_runs(Cell& cell, const std::function<void(std::string_view run, bool is_done)>& visit);
   void give(Node node, Peer& to);
-  // Returns the move that it makes.
-  Move accept(const Gift& gift, Peer& from);
+  // These two take the rest of a parcel. The second returns the move that it makes.
+  void receive(std::string_view states, Peer& from);
+  Move accept(std::string_view bytes, Peer& from);
 
   // Afterwards each state is in `found` or in `done`.
   void rewind(Cell& cell);
@@ -87,7 +90,7 @@ class Holdings {
   void seal_logs(Node below);
 
  private:
-  static constexpr size_t kRound = 64;  // So many states are hashed, routed and probed together.
+  static constexpr size_t kRound = 256;  // So many states are hashed, routed and probed together.
 
   // Both are null until it is first asked for.
   struct Place {
@@ -110,6 +113,8 @@ class Holdings {
   const MemberId self_;
   Bands bands_;
   const uint64_t most_cell_states_;
+  const uint64_t most_cells_;
+  const uint64_t most_split_states_;
   search::Steps& steps_;
   Books& books_;
   Store& store_;
@@ -123,7 +128,6 @@ class Holdings {
   Sums unsettled_;
   shard::RecentStates sent_lately_;
   std::array<uint64_t, kMostBands> backlogs_{};
-  uint64_t expanded_progress_ = 0;
   std::array<std::deque<Node>, kMostBands> queues_;  // Some of their cells may be gone.
   uint64_t turn_states_ = 0;                         // That the first cell has had in its turn.
   uint64_t turns_ = 0;

@@ -65,6 +65,8 @@ bool Owner::obey(const Hello& hello) {
 
 bool Owner::obey(const Takeover& takeover) {
   leader_ = takeover.leader;
+  saver_.abandon();
+  post_.begin_wave({takeover.term});
   next_ = {.searching_us = next_.searching_us};
   untold_.clear();
   Stock& stock = next_.stock.emplace(Stock{takeover.term, deals_});
@@ -81,12 +83,15 @@ bool Owner::obey(const Takeover& takeover) {
   porter_.repeat_inventory();
   stock.involved.assign(involved.begin(), involved.end());
   involved_ = std::move(involved);
+  listed_ = takeover.listed;
   if (has_started()) tell_own_leaves();
   tell_labels();
   return true;
 }
 
+// Once another order waits, the search has begun without this survey.
 bool Owner::obey(const SurveyOrder& order) {
+  if (orders_.size() > 1) return survey_.reset(), true;
   if (!survey_) {
     lap_ = order.lap;
     survey_.emplace(*setup_.model, steps_, order.lap.bands, order.band, order.band == order.lap.horizon,
@@ -110,7 +115,14 @@ bool Owner::obey(const SurveyOrder& order) {
 void Owner::lose(const std::vector<MemberId>& members) {
   if (members.empty()) return;
   if (has_started() && !post_.keeps()) throw Setback{Setback::kLostCheckpoint, "a member was lost"};
-  for (const MemberId member : members) post_.lose(post_.peer(member));
+  for (const MemberId member : members) {
+    Peer& peer = post_.peer(member);
+    Tally unsent;  // Its receiver would have checked these.
+    for_records(peer.outlet.bytes(), steps_.words,
+                [&](auto records) { unsent += holdings_.sums_of(records).total(); });
+    check_own_work(unsent == peer.unsent, shard::kChangedState);
+    post_.lose(peer);
+  }
   const std::set<MemberId> lost(members.begin(), members.end());
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
@@ -125,6 +137,7 @@ bool Owner::obey(const News& news) {
     lap_ = *news.lap;
     holdings_.begin(lap_.bands);
     porter_.begin_lap(lap_.base);
+    post_.begin_wave(news.wave);
   }
   lap_.horizon = news.horizon;
   members_ = news.members;
@@ -135,6 +148,7 @@ bool Owner::obey(const News& news) {
   for (auto& [id, peer] : post_.peers()) {
     if (!peer.is_lost || !(news.has_heirs || id == kNobody)) continue;
     to_file_.take(peer.kept);
+    to_recount_.take(peer.vouched);
     to_expand_.take(peer.trusted);
   }
   has_news_ = has_news_ || news.is_awaited;
@@ -154,9 +168,12 @@ bool Owner::obey(const News& news) {
 bool Owner::obey(const GiftOrder& order) {
   Peer& to = post_.peer(order.to);
   const uint64_t waiting_us = backlog_us();
-  if (waiting_us > 2 * pace_.hungry_us)
-    share_work(holdings_, to, backlog() * pace_.gift_us / waiting_us, space_.fill() > kShortFill);
-  post_.send(to, search::encode(Parcel::kNoMore));
+  if (order.is_ahead) {
+    share_work(holdings_, to, {.is_ahead = true, .is_short_of_room = true});
+  } else if (waiting_us > 2 * pace_.hungry_us) {
+    share_work(holdings_, to, {backlog() * pace_.gift_us / waiting_us, false, space_.fill() > kShortFill});
+  }
+  post_.send(to, Parcel::kNoMore);
   return has_news_ = true;
 }
 
@@ -165,7 +182,10 @@ bool Owner::obey(const RangeOrder& order) {
   holdings_.apply({&order.move, 1});
   untold_.push_back(order.move);
   to_file_.take(post_.peer(kNobody).kept);
-  if (order.aim) scout_.aim(*order.aim);
+  if (order.aim) {
+    scout_.aim(*order.aim);
+    range_ = holdings_.node_at(order.move.path);
+  }
   return has_news_ = true;
 }
 
@@ -175,7 +195,7 @@ bool Owner::obey(const PieceOrder& order) {
 }
 
 bool Owner::obey(const CopyOrder& order) {
-  porter_.copy(order.piece, order.to);
+  porter_.copy(order);
   return true;
 }
 
@@ -232,18 +252,32 @@ bool Owner::obey(const RetireOrder& /*order*/) {
   return for_audited_cells([&](Cell& cell) { holdings_.retire(cell); });
 }
 
+// An image has no place for debts, so those are paid first.
 bool Owner::obey(const SaveOrder& order) {
   if (!saver_.is_busy()) {
+    is_stalled_ = has_debts() || to_file_.size() > 0;
+    if (is_stalled_) return false;
+    holdings_.settle();
+    post_.begin_wave(order.wave);
     search::add_coverage(steps_.coverage(), effort_.coverage);
     const Label label{order.cut, order.parts, setup_.config.self, 0, 0, next_.searching_us, lap_};
+    space_.trim();
     saver_.begin({label, books_, effort_}, order.kept_cut);
+    open_cut_ = order.cut;
+    cut_us_ = now_us_;
   }
   while (saver_.is_busy()) {
     saver_.step();
     if (saver_.is_busy() && !has_time()) return false;
   }
-  syncing_cut_ = order.cut;
+  image_us_ = setup_.now_us() - cut_us_;
   return has_news_ = true;
+}
+
+bool Owner::obey(const SealOrder& /*order*/) {
+  saver_.seal();
+  syncing_cut_ = open_cut_;
+  return true;
 }
 
 bool Owner::obey(const KeepOrder& order) {
@@ -270,25 +304,32 @@ bool Owner::obey(const RestoreOrder& order) {
 }
 
 // Images only save time, so they make way for states that overflow.
+bool Owner::drop_images() {
+  if (shelf_.is_empty() || !has_started() || saver_.is_busy()) return false;
+  saver_.abandon();
+  shelf_.keep_only({});
+  tell_labels();
+  return true;
+}
+
 void Owner::tend_images() {
   if (syncing_cut_ != 0 && shelf_.is_synced()) {
     next_.settled_cut = std::exchange(syncing_cut_, 0);
     tell_labels();
   }
-  if (shelf_.is_empty() || store_.file.used_bytes() == 0 || shelf_.room_bytes() > 0) return;
-  shelf_.keep_only({});
-  tell_labels();
+  if (!shelf_.is_empty() && store_.file.used_bytes() > 0 && shelf_.room_bytes() == 0 && !space_.trim())
+    drop_images();
 }
 
-void Owner::take_parcel(Peer& from, std::string_view payload) {
-  search::Reader reader(payload);
+void Owner::take_parcel(Peer& from, Wave wave, search::Reader reader) {
   Parcel parcel{};
   reader(parcel);
-  post_.count_arrival(from);
+  post_.count_arrival(from, wave, parcel);
   if (!involved_.empty() && involved_.insert(from.id).second) {
     next_.met.push_back(from.id);
     has_news_ = true;
   }
+  if (wave < post_.wave()) saver_.add_late(from.id, parcel, reader.rest());
   if (parcel == Parcel::kNoMore) {
     ++next_.answers;
     has_news_ = true;
@@ -296,22 +337,12 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
     porter_.take(from.id, reader.rest());
     charge(Activity::kSaving);
   } else if (parcel == Parcel::kGift) {
-    const std::optional<Gift> gift = search::decode<Gift>(reader.rest());
-    if (!gift) throw Setback{Setback::kFailedCheck, "a gift is malformed"};
     // Others hear of it only now, so no state comes before its cell.
-    untold_.push_back(holdings_.accept(*gift, from));
+    untold_.push_back(holdings_.accept(reader.rest(), from));
     has_news_ = true;
     charge(Activity::kMoving);
   } else {
-    Tally sent;
-    Sums got;
-    reader(sent);
-    shard::RecordReader(reader.rest(), steps_.words).read([&](std::span<const uint64_t> records) {
-      got += holdings_.file(records);
-      return true;
-    });
-    if (got.total() != sent) throw Setback{Setback::kFailedCheck, "states have changed on their way"};
-    from.account.in.successors += got;
+    holdings_.receive(reader.rest(), from);
     charge(Activity::kExchanging);
   }
 }
@@ -320,28 +351,37 @@ bool Owner::take_parcels() {
   const uint64_t end_us = now_us_ + kSlicesOfFiling * pace_.slice_us;
   bool took = false;
   while (search::PeerLane* link = now_us_ <= end_us ? links_.ready(search::Lane::kLevels) : nullptr) {
-    take_parcel(post_.peer(link->peer()), link->peek().value_or(""));
+    search::Reader reader(link->peek().value_or(""));
+    Wave wave;
+    reader(wave);
+    if (wave > post_.wave()) break;  // Its own order is on the way.
+    const MemberId from = link->peer();
+    if (wave.term < post_.wave().term && !involved_.contains(from) &&
+        std::ranges::count(listed_, from) == 0) {
+      links_.drop(from);
+      continue;
+    }
+    take_parcel(post_.peer(from), wave, reader);
     link->pop();
     took = has_traffic_ = true;
+    store_.keep_up();
   }
   return took;
 }
 
 void Owner::expand() {
-  if (!steps_.is_midway()) {
-    batch_cell_ = to_expand_.size() > 0 ? nullptr : &holdings_.next_cell();
-    const auto room = std::span(room_).first(std::min(room_.size(), batch_states_ * steps_.words));
-    batch_ = batch_cell_ != nullptr ? holdings_.begin_batch(*batch_cell_, room) : to_expand_.read(room);
+  if (!batch_.is_open()) {
     batch_us_ = 0;
+    if (to_expand_.size() > 0) {
+      batch_.begin(Batch::Kind::kTrusted, to_expand_, batch_states_);
+    } else if (to_recount_.size() > 0) {
+      batch_.begin(Batch::Kind::kVouched, to_recount_, batch_states_);
+    } else {
+      batch_.begin(holdings_.next_cell(), batch_states_);
+    }
   }
-  const Sums successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
-  steps_.check_successors();
-  books_.transitions.of_band[batch_cell_ != nullptr ? batch_cell_->band : 0].count +=
-      successors.total().count;
-  if (steps_.is_midway()) return;
-  effort_.expanded += batch_.size() / steps_.words;
-  if (batch_cell_ != nullptr) return holdings_.end_batch(*batch_cell_, batch_);
-  books_.expanded_again += holdings_.sums_of(batch_);
+  batch_.go_on();
+  if (!batch_.is_open()) effort_.expanded += batch_.size();
 }
 
 // Orders wait for the end of a batch, and the whole group may wait for them.
@@ -356,6 +396,8 @@ void Owner::size_next_batch(uint64_t last_states) {
 void Owner::scout() {
   holdings_.file_successors(scout_.advance(), nullptr);
   is_scouting_ = true;
+  const bool is_entered = !holdings_.tree().is_leaf(range_) || holdings_.cell_at(range_) != nullptr;
+  if (is_entered && !steps_.is_midway()) scout_.give_up_if_late();
   if (std::optional<search::Milestone> milestone = scout_.take_milestone()) {
     next_.milestone = std::move(milestone);
     has_news_ = true;
@@ -378,7 +420,9 @@ void Owner::take_a_step() {
 bool Owner::search() {
   const bool* yields = setup_.environment.yields_memory;
   const bool was_busy = std::exchange(is_busy_, false);
-  if (!steps_.is_midway() && (!has_work() || post_.is_backed_up())) return false;
+  // Peers that it holds up by taking no parcels may in turn be taking none of its own.
+  const bool is_to_save = !orders_.empty() && std::holds_alternative<SaveOrder>(orders_.front());
+  if (!steps_.is_midway() && (!has_work() || (post_.is_backed_up() && !is_to_save))) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
   const uint64_t work_before = steps_.work;
@@ -386,12 +430,13 @@ bool Owner::search() {
   const uint64_t stepped = steps_.expanded;
   do {
     const uint64_t expanded = effort_.expanded;
+    store_.keep_up();
     take_a_step();
     const uint64_t step_us = now_us_;
     charge(Activity::kSearching);
     batch_us_ += now_us_ - step_us;
     if (effort_.expanded > expanded) size_next_batch(effort_.expanded - expanded);
-    scouting_us_ += is_scouting_ ? now_us_ - step_us : 0;
+    (is_scouting_ ? scouting_us_ : expanding_us_) += now_us_ - step_us;
   } while (has_work() && now_us_ - begun_us < pace_.slice_us &&
            steps_.expanded - stepped < setup_.config.tuning.slice_states);
   const auto states = static_cast<double>(effort_.expanded - before);
@@ -399,10 +444,15 @@ bool Owner::search() {
   // While it has had a backlog, whatever else it did has slowed that too.
   const uint64_t took_us =
       now_us_ - begun_us + (was_busy ? std::min(begun_us - worked_us_, pace_.rich_us) : 0);
+  scouting_us_ += is_scouting_ ? took_us - (now_us_ - begun_us) : 0;
   recent_us_ = recent_us_ * kept + static_cast<double>(took_us);
   recent_states_ = recent_states_ * kept + states;
   recent_own_us_ = recent_own_us_ * kept + static_cast<double>(now_us_ - begun_us);
-  recent_work_ = recent_work_ * kept + static_cast<double>(steps_.work - work_before);
+  // Speeds fade with time, or a member that has begun to crawl would long seem fast.
+  const auto own_us = static_cast<double>(now_us_ - begun_us);
+  const double left = 1 / (1 + own_us / static_cast<double>(pace_.report_us));
+  speed_ = {speed_.us * left + own_us, speed_.work * left + static_cast<double>(steps_.work - work_before),
+            speed_.states * left + states};
   next_.searching_us += took_us;
   is_busy_ = has_work();
   worked_us_ = now_us_;
@@ -464,19 +514,26 @@ void Owner::report() {
   Report report = std::move(next_);
   next_ = {.orders = report.orders, .answers = report.answers, .searching_us = report.searching_us};
   report.moves = pack(std::exchange(untold_, {}));
-  report.speed = recent_own_us_ >= static_cast<double>(pace_.rich_us) ? recent_work_ / recent_own_us_ : 0;
+  report.speed = speed_.us >= static_cast<double>(pace_.rich_us) ? speed_.work / speed_.us : 0;
+  report.pace = report.speed > 0 ? speed_.states / speed_.us : 0;
   report.is_idle = is_idle();
-  report.least_band = to_expand_.size() > 0 || porter_.has_filing() ? 0 : holdings_.least_band();
+  report.least_band = has_debts() ? 0 : holdings_.least_band();
+  report.has_debts = has_debts();
   report.scouting_us = scouting_us_;
   for (const Tally& band : books_.expanded.of_band) report.expanded_by_band.push_back(band.count);
   report.fill = space_.fill();
   report.copies_fill = space_.copies_fill();
-  report.pinned_bands = holdings_.pinned_bands();
+  report.pinned_bands = holdings_.bands_up_to_last(&Cell::is_pinned);
+  report.retired_bands = holdings_.bands_up_to_last(&Cell::is_retired);
+  report.expanding_us = expanding_us_;
   report.inventory = porter_.take_inventory();
   report.backlog_us = backlog_us();
+  report.image_us = image_us_;
+  report.usable_bytes = setup_.usable_bytes();
+  report.ahead = holdings_.backlog_ahead();
   report.found = books_.inserted.total().count;
   report.expanded = effort_.expanded;
-  report.progress = holdings_.expanded_progress();
+  report.progress = batch_.progress();
   report.memory_bytes = memory_bytes() + disk_bytes();
   post_.describe(report);
   told_ = {.backlog_us = report.backlog_us};

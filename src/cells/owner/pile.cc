@@ -7,11 +7,18 @@
 #include <optional>
 #include <utility>
 
+#include "base/compression.h"
+
 namespace ringcheck::cells {
 namespace {
 
-using RunLength = uint32_t;
-using LengthBytes = std::array<char, sizeof(RunLength)>;
+struct RunHead {
+  uint32_t bytes = 0;
+  uint32_t checksum = 0;
+};
+using RunHeadBytes = std::array<char, sizeof(RunHead)>;
+
+uint32_t checksum_of_run(std::string_view run) { return static_cast<uint32_t>(shard::page_checksum(run)); }
 
 constexpr size_t kPagesReadAhead = 8;
 
@@ -56,7 +63,8 @@ void Pile::release(Page& page) {
     store_.arena.release(std::exchange(page.data, nullptr), page.bytes);
     memory_bytes_ -= page.bytes;
   } else {
-    store_.file.release(page.offset, page.bytes);
+    store_.file.release(page.offset, page.disk_bytes());
+    disk_bytes_ -= page.disk_bytes();
   }
   bytes_ -= std::exchange(page.bytes, 0);
 }
@@ -64,8 +72,9 @@ void Pile::release(Page& page) {
 void Pile::add(std::string_view run, uint64_t states) {
   size_ += states;
   if (run.empty()) return;
-  const auto length = std::bit_cast<LengthBytes>(static_cast<RunLength>(run.size()));
-  append({length.data(), length.size()});
+  const auto head =
+      std::bit_cast<RunHeadBytes>(RunHead{static_cast<uint32_t>(run.size()), checksum_of_run(run)});
+  append({head.data(), head.size()});
   append(run);
 }
 
@@ -89,6 +98,7 @@ void Pile::take(Pile& other) {
   size_ += other.size_;
   bytes_ += std::exchange(other.bytes_, 0);
   memory_bytes_ += std::exchange(other.memory_bytes_, 0);
+  disk_bytes_ += std::exchange(other.disk_bytes_, 0);
   other.pages_.clear();
   other.clear();
 }
@@ -101,20 +111,25 @@ void Pile::clear() {
   serial_ = ++store_.serials;
 }
 
+void Pile::load(size_t index) const {
+  const Page& page = pages_[index];
+  const Page& later = pages_[std::min(index + kPagesReadAhead, pages_.size() - 1)];
+  if (later.data == nullptr) store_.file.prefetch(later.offset, later.stored);
+  store_.page_checksum.reset();
+  store_.page.resize(page.stored);
+  store_.file.read(page.offset, store_.page);
+  shard::verify_page(store_.page, page.checksum);
+  if (page.stored < page.used) store_.page = try_expand(store_.page).value_or("");
+  check_own_work(store_.page.size() == page.used, shard::kChangedState);
+  store_.page_checksum = page.checksum;
+}
+
 void Pile::copy(Place& at, std::span<char> out) const {
   while (!out.empty()) {
     if (at.byte == pages_[at.page].used) at = {at.page + 1, 0};
     check_own_work(at.page < pages_.size(), shard::kChangedState);
     const Page& page = pages_[at.page];
-    if (page.data == nullptr && store_.page_checksum != page.checksum) {
-      const Page& later = pages_[std::min(at.page + kPagesReadAhead, pages_.size() - 1)];
-      if (later.data == nullptr) store_.file.prefetch(later.offset, later.bytes);
-      store_.page_checksum.reset();
-      store_.page.resize(page.used);
-      store_.file.read(page.offset, store_.page);
-      shard::verify_page(store_.page, page.checksum);
-      store_.page_checksum = page.checksum;
-    }
+    if (page.data == nullptr && store_.page_checksum != page.checksum) load(at.page);
     const size_t count = std::min(out.size(), page.used - at.byte);
     std::memcpy(out.data(), (page.data != nullptr ? page.data : store_.page.data()) + at.byte, count);
     at.byte += count;
@@ -124,11 +139,13 @@ void Pile::copy(Place& at, std::span<char> out) const {
 
 bool Pile::read_run(Place& at, std::string& run) const {
   if (pages_.empty() || (at.page + 1 == pages_.size() && at.byte == pages_.back().used)) return false;
-  LengthBytes length;
-  copy(at, length);
-  check_own_work(std::bit_cast<RunLength>(length) <= bytes_, shard::kChangedState);
-  run.resize(std::bit_cast<RunLength>(length));
+  RunHeadBytes head_bytes;
+  copy(at, head_bytes);
+  const auto head = std::bit_cast<RunHead>(head_bytes);
+  check_own_work(head.bytes <= bytes_, shard::kChangedState);
+  run.resize(head.bytes);
   copy(at, run);
+  check_own_work(checksum_of_run(run) == head.checksum, shard::kChangedState);
   return true;
 }
 
@@ -157,16 +174,23 @@ std::span<uint64_t> Pile::read(std::span<uint64_t> room) {
 
 uint64_t Pile::spill(uint64_t bytes, bool with_last_page) {
   uint64_t moved = 0;
-  for (; moved < bytes && next_spilled_ < pages_.size(); ++next_spilled_) {
+  for (; !store_.is_disk_full && moved < bytes && next_spilled_ < pages_.size(); ++next_spilled_) {
     Page& page = pages_[next_spilled_];
     const bool is_small = page.bytes < shard::kLeastPageBytes;
     if (next_spilled_ + 1 == pages_.size() && (is_small || !with_last_page)) break;
     if (page.data == nullptr || is_small) continue;
-    std::fill(page.data + page.used, page.data + page.bytes, 0);
-    const std::optional<uint64_t> offset = store_.file.write({page.data, page.bytes});
-    if (!offset) break;
+    std::string stored = compress({page.data, page.used}, kQuickCompression);
+    if (stored.size() >= page.used) stored.assign(page.data, page.used);
+    page.stored = stored.size();
+    page.checksum = shard::page_checksum(stored);
+    stored.resize(page.disk_bytes());
+    const std::optional<uint64_t> offset = store_.file.write(stored);
+    if (!offset) {
+      store_.is_disk_full = true;
+      break;
+    }
     page.offset = *offset;
-    page.checksum = shard::page_checksum({page.data, page.used});
+    disk_bytes_ += stored.size();
     store_.arena.release(std::exchange(page.data, nullptr), page.bytes);
     moved += page.bytes;
   }

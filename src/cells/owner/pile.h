@@ -1,5 +1,8 @@
 // States in no order, which are written once and seldom read: a log of runs of records, in pages of memory or
-// of the scratch disk. Runs join it as the bytes that they already are. Not thread-safe.
+// of the scratch disk, where they are compressed. Runs join it as the bytes that they already are.
+//
+// Each run has a checksum. The books would show up a changed state too, but only while this member lasts, and
+// others may by then have the state or its successors. Not thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -16,7 +19,8 @@
 
 namespace ringcheck::cells {
 
-// Whatever adds to it throws std::bad_alloc if there is no memory, and whatever reads it ScratchError.
+// Whatever adds to it throws std::bad_alloc if there is no memory, and whatever reads it ScratchError or
+// FailedCheck.
 class Pile {
  public:
   // Where a run begins. It stays valid for as long as serial() is the same, which no other pile has.
@@ -45,7 +49,8 @@ class Pile {
   void clear();
 
   uint64_t size() const { return size_; }
-  uint64_t bytes() const { return bytes_; }  // In memory and on disk.
+  uint64_t bytes() const { return bytes_; }  // As if all were in memory.
+  uint64_t held_bytes() const { return memory_bytes_ + disk_bytes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   uint64_t serial() const { return serial_; }
 
@@ -65,11 +70,15 @@ class Pile {
     uint64_t checksum = 0;
     uint32_t bytes = 0;  // 0 once it is released.
     uint32_t used = 0;
+    uint32_t stored = 0;  // Of those on disk. It is compressed if these are fewer than it uses.
+
+    size_t disk_bytes() const { return (stored + shard::kLeastPageBytes - 1) & -shard::kLeastPageBytes; }
   };
   struct Reading;
 
   void append(std::string_view bytes);
   void copy(Place& at, std::span<char> out) const;
+  void load(size_t index) const;
   void release(Page& page);
 
   Store& store_;
@@ -80,6 +89,7 @@ class Pile {
   uint64_t size_ = 0;
   uint64_t bytes_ = 0;
   uint64_t memory_bytes_ = 0;
+  uint64_t disk_bytes_ = 0;
   uint64_t serial_ = ++store_.serials;
 };
 

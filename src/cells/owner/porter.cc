@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace ringcheck::cells {
+namespace {
+
+constexpr uint64_t kVaultsPerRoom = 3;  // The rest is for the lap that starts from it.
+
+}  // namespace
 
 void Porter::begin_lap(const Base& base) {
   vault_.drop_if([&](const Base& other) { return other.line <= base.line && other.id != base.id; });
@@ -11,24 +16,27 @@ void Porter::begin_lap(const Base& base) {
 }
 
 void Porter::make_piece(const Base& next, const Base& own) {
-  vault_.drop_if([&](const Base& other) { return other.id != own.id; });
+  vault_.drop_if([&](const Base& other) { return other.id != own.id && other.id != next.id; });
   has_changed_ = true;
+  room_.trim();
   Vault::Held held{{}, std::make_unique<Pile>(vault_.store)};
   for (Cell* cell : holdings_.live_cells()) {
     if (cell->region.least_progress() < next.line) continue;
-    holdings_.relieve();
+    room_.make_enough();
     holdings_.for_runs(*cell, [&](std::string_view run, bool /*is_done*/) { held.pile->add(run, 0); });
     held.states += cell->tally();
   }
   vault_.bases[next.id] = next;
-  if (held.states.count > 0) vault_.pieces[{next.id, config_.self}] = std::move(held);
+  if (held.states.count > 0) vault_.pieces[{next.id, setup_.config.self}] = std::move(held);
 }
 
-// A piece that the disk has damaged must not be offered again.
+// A piece that is damaged must not be offered again.
 bool Porter::read_run(Errand& errand) {
   try {
     return vault_.pieces.at(errand.name).pile->read_run(errand.place, run_);
-  } catch (const ScratchError&) {
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (...) {
     vault_.pieces.erase(errand.name);
     throw;
   }
@@ -46,33 +54,55 @@ bool Porter::send() {
     if (post_.is_blocked(to)) break;
     has_sent = true;
     const auto held = vault_.pieces.find(errand.name);
-    if (held != vault_.pieces.end() && read_run(errand)) {
-      post_.send(to, search::encode(Parcel::kPiece, std::optional<PieceEnd>()), run_);
+    // A cell that has been expanded has a run for each frontier, and those may be of a few states.
+    search::Writer runs;
+    while (held != vault_.pieces.end() && runs.bytes.size() < setup_.config.tuning.batch_bytes &&
+           read_run(errand))
+      runs(run_);
+    if (!runs.bytes.empty()) {
+      post_.send(to, Parcel::kPiece, search::encode(PieceHead{errand.is_spare}), runs.bytes);
       continue;
     }
     PieceEnd end;
     if (held != vault_.pieces.end())
       end = {vault_.bases.at(errand.name.base), {errand.name, held->second.states}};
-    post_.send(to, search::encode(Parcel::kPiece, std::optional(end)));
+    post_.send(to, Parcel::kPiece, search::encode(PieceHead{errand.is_spare, end}));
     copies_.pop_front();
   }
   return has_sent;
 }
 
+bool Porter::has_room_for_spares() {
+  const Store& store = vault_.store;
+  return room_.make_enough() &&
+         store.arena.used_bytes() + store.file.used_bytes() < setup_.usable_bytes() / kVaultsPerRoom;
+}
+
+// A spare copy only saves time after a loss, and running out of room is a loss for certain.
 void Porter::take(MemberId from, std::string_view payload) {
   search::Reader reader(payload);
-  std::optional<PieceEnd> end;
-  reader(end);
+  PieceHead head;
+  reader(head);
   if (!reader.ok()) throw search::Setback{search::Setback::kFailedCheck, "a piece is malformed"};
-  std::unique_ptr<Pile>& pile = arriving_[from];
-  if (!pile) pile = std::make_unique<Pile>(vault_.store);
-  holdings_.relieve();
-  if (!end) return pile->add(reader.rest(), 0);
-  Vault::Held held{end->piece.states, std::move(pile)};
+  const auto [entry, is_first] = arriving_.try_emplace(from);
+  std::unique_ptr<Pile>& pile = entry->second;
+  if (is_first) pile = std::make_unique<Pile>(vault_.store);
+  if (!head.end) {
+    if (!has_room_for_spares() && head.is_spare) pile.reset();
+    for (std::string run; pile && reader.ok() && !reader.rest().empty();) {
+      reader(run);
+      pile->add(run, 0);
+    }
+    return;
+  }
+  const auto& [base, piece] = *head.end;
+  Vault::Held held{piece.states, std::move(pile)};
+  arriving_.erase(entry);
   if (held.states.count == 0) return;
-  vault_.bases.try_emplace(end->base.id, end->base);
-  vault_.pieces.try_emplace(end->piece.name, std::move(held));
   has_changed_ = true;
+  vault_.bases.try_emplace(base.id, base);
+  if (!held.pile) return vault_.declined.push_back(piece.name);
+  vault_.pieces.try_emplace(piece.name, std::move(held));
 }
 
 bool Porter::is_filed(const PieceName& name) const {
@@ -105,7 +135,7 @@ void Porter::file_a_run() {
 
 std::optional<Inventory> Porter::take_inventory() {
   if (!std::exchange(has_changed_, false)) return std::nullopt;
-  Inventory inventory{config_.domain};
+  Inventory inventory{.domain = setup_.config.domain, .declined = vault_.declined};
   for (const auto& [id, base] : vault_.bases) inventory.bases.push_back(base);
   for (const auto& [name, held] : vault_.pieces) {
     inventory.pieces.push_back({name, held.states});

@@ -9,20 +9,22 @@
 #include <string_view>
 
 #include "cells/owner/holdings.h"
+#include "cells/owner/room.h"
 #include "cells/owner/vault.h"
 
 namespace ringcheck::cells {
 
 class Porter {
  public:
-  Porter(const MemberConfig& config, Vault& vault, Books& books, Post& post, Holdings& holdings)
-      : config_(config), vault_(vault), books_(books), post_(post), holdings_(holdings) {}
+  Porter(const search::MemberSetup& setup, Vault& vault, Books& books, Post& post, Holdings& holdings,
+         Room& room)
+      : setup_(setup), vault_(vault), books_(books), post_(post), holdings_(holdings), room_(room) {}
 
   void begin_lap(const Base& base);
   // Copies the states of all cells from that base's line on. `own` is the base of this lap.
   void make_piece(const Base& next, const Base& own);
 
-  void copy(const PieceName& name, MemberId to) { copies_.push_back({name, to}); }
+  void copy(const CopyOrder& order) { copies_.push_back({order.piece, order.to, order.is_spare}); }
   // Sends what the link takes. True if it sent any.
   bool send();
   void take(MemberId from, std::string_view payload);
@@ -40,20 +42,23 @@ class Porter {
   struct Errand {
     PieceName name;
     MemberId to = 0;
+    bool is_spare = false;
     Pile::Place place;
   };
 
   bool is_filed(const PieceName& name) const;
   bool read_run(Errand& errand);
+  bool has_room_for_spares();
 
-  const MemberConfig& config_;
+  const search::MemberSetup& setup_;
   Vault& vault_;
   Books& books_;
   Post& post_;
   Holdings& holdings_;
+  Room& room_;
   std::deque<Errand> copies_;
   std::deque<Errand> filings_;
-  std::map<MemberId, std::unique_ptr<Pile>> arriving_;
+  std::map<MemberId, std::unique_ptr<Pile>> arriving_;  // Null once it is declined.
   std::string run_;
   bool has_changed_ = true;
 };

@@ -26,14 +26,29 @@ Peer& Post::peer(MemberId id) {
   return peers_.try_emplace(id, id, books_.accounts[id], store_).first->second;
 }
 
-void Post::send(Peer& to, std::string_view head, std::string_view body) {
-  to.in_transit += link_weight(self_, to.id);
+void Post::send(Peer& to, Parcel parcel, std::string_view head, std::string_view body) {
+  const uint64_t weight = link_weight(self_, to.id);
+  to.in_transit += weight;
+  to.gifts_in_transit += parcel == Parcel::kGift ? weight : 0;
   sent_bytes_ += head.size() + body.size();
-  lane_to(to).send(head, body);
+  lane_to(to).send(search::encode(wave_, parcel).append(head), body);
+}
+
+void Post::count_arrival(Peer& from, Wave wave, Parcel parcel) const {
+  const uint64_t weight = link_weight(from.id, self_);
+  from.in_transit -= weight;
+  from.gifts_in_transit -= parcel == Parcel::kGift ? weight : 0;
+  from.late_in_transit -= wave < wave_ ? weight : 0;
+}
+
+void Post::begin_wave(Wave wave) {
+  for (Peer* peer : std::exchange(waiting_, {})) send_outlet(*peer);
+  for (auto& [id, peer] : peers_) peer.late_in_transit = peer.in_transit;
+  wave_ = wave;
 }
 
 void Post::send_outlet(Peer& to) {
-  send(to, search::encode(Parcel::kStates, to.unsent), to.outlet.bytes());
+  send(to, Parcel::kStates, search::encode(to.unsent), to.outlet.bytes());
   empty_outlet(to);
 }
 
@@ -88,8 +103,7 @@ bool Post::stop_keeping() {
   if (!std::exchange(keeps_, false)) return false;
   for (auto& [id, peer] : peers_) {
     if (peer.is_lost) continue;
-    peer.kept.clear();
-    peer.trusted.clear();
+    for (Pile* pile : peer.copies()) pile->clear();
   }
   return true;
 }
@@ -99,6 +113,7 @@ void Post::describe(Report& report) const {
   for (const auto& [id, peer] : peers_) {
     report.in_transit += peer.is_lost ? 0 : peer.in_transit;
     report.gifts_in_transit += peer.is_lost ? 0 : peer.gifts_in_transit;
+    report.late_in_transit += peer.is_lost ? 0 : peer.late_in_transit;
     report.unfound += peer.is_lost ? peer.account.out.cells.total().count : 0;
     report.sent_states += peer.account.out.successors.total().count;
     report.moved_states += peer.account.out.cells.total().count;

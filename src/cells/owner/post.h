@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string_view>
@@ -18,12 +19,16 @@ namespace ringcheck::cells {
 
 struct Peer {
   Peer(MemberId id, Account& account, Store& store)
-      : id(id), account(account), outlet(store.words), kept(store), trusted(store) {}
+      : id(id), account(account), outlet(store.words), kept(store), vouched(store), trusted(store) {}
+
+  // In the order of Block::Role.
+  std::array<Pile*, 3> copies() { return {&kept, &vouched, &trusted}; }
 
   const MemberId id;
   Account& account;
   bool is_lost = id == kNobody;
-  uint64_t in_transit = 0;  // These two are as in Report.
+  uint64_t in_transit = 0;  // These three are as in Report.
+  uint64_t late_in_transit = 0;
   uint64_t gifts_in_transit = 0;
 
   shard::RecordWriter outlet;
@@ -31,7 +36,8 @@ struct Peer {
   uint64_t since_us = 0;  // When the first of those came.
   uint32_t least_band = 0;
 
-  Pile kept;     // All that it was sent or given, but for the outlet.
+  Pile kept;     // All that it was sent or given to expand, but for the outlet.
+  Pile vouched;  // All that it was given as done.
   Pile trusted;  // All that it gave as done.
 };
 
@@ -58,10 +64,13 @@ class Post {
     to.outlet.add(probe.record);
     to.unsent += tally;
   }
-  void send(Peer& to, std::string_view head, std::string_view body = {});
+  void send(Peer& to, Parcel parcel, std::string_view head = {}, std::string_view body = {});
+  // Sends all outlets. Whatever it sends from then on is of that wave.
+  void begin_wave(Wave wave);
+  Wave wave() const { return wave_; }
   // Sends the outlets that are due. True if it should be called again at once.
   bool flush(uint64_t now_us, uint64_t backlog_us, uint32_t own_band);
-  void count_arrival(Peer& from) const { from.in_transit -= link_weight(from.id, self_); }
+  void count_arrival(Peer& from, Wave wave, Parcel parcel) const;
   void lose(Peer& peer);
 
   bool is_blocked(const Peer& peer) { return lane_to(peer).blocked(); }
@@ -88,6 +97,7 @@ class Post {
   Store& store_;
   std::map<MemberId, Peer> peers_;
   std::vector<Peer*> waiting_;  // Those whose outlets have states.
+  Wave wave_;
   uint64_t now_us_ = 0;
   uint64_t sent_us_ = 0;
   uint64_t sent_bytes_ = 0;

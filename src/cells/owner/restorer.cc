@@ -1,5 +1,6 @@
 #include "cells/owner/restorer.h"
 
+#include "base/compression.h"
 #include "search/common/encoding.h"
 
 namespace ringcheck::cells {
@@ -55,7 +56,9 @@ Restorer::Step Restorer::step() {
     next_block_ = 0;
     if (to == nullptr) take_head(*image_);
   } else if (const Block& block = image_->blocks[next_block_++]; to == nullptr) {
-    take_block(block, *bytes);
+    const std::optional<std::string> runs = block.is_compressed ? try_expand(*bytes) : bytes;
+    if (!runs) throw Setback{Setback::kFailedCheck, "an image is malformed"};
+    take_block(block, *runs);
   }
   if (next_block_ == image_->blocks.size()) {
     if (to == nullptr) take_pieces(*image_);
@@ -88,14 +91,26 @@ void Restorer::take_pieces(const Image& image) {
   }
 }
 
+// States for leaves that it does not know of yet wait for the first news, like those for a range.
+void Restorer::take_late(const Block& block, std::string_view bytes) {
+  Peer& from = post_.peer(heir_of(block.peer));
+  if (from.id == kGone) post_.lose(from);
+  if (block.role == Block::kLateStates) {
+    holdings_.receive(bytes, from);
+  } else {
+    holdings_.accept(bytes, from);
+  }
+}
+
 // Two members that are now one can only be lost together, and so need no copies for each other.
 void Restorer::take_block(const Block& block, std::string_view bytes) {
+  if (block.role >= Block::kLateStates) return take_late(block, bytes);
   Pile* copies = block.role == Block::kPiece ? pieces_.at(block.peer).get() : nullptr;
-  if (block.role == Block::kKept || block.role == Block::kTrusted) {
+  if (block.role >= Block::kKept && block.role <= Block::kTrusted) {
     if (heir_of(block.peer) == self_) return;
     Peer& peer = post_.peer(heir_of(block.peer));
     if (!post_.keeps() && !peer.is_lost) return;
-    copies = block.role == Block::kKept ? &peer.kept : &peer.trusted;
+    copies = peer.copies().at(block.role - Block::kKept);
     copies->add("", block.states);
   }
   std::string run;

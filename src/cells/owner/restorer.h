@@ -38,6 +38,7 @@ class Restorer {
   MemberId heir_of(MemberId author) const;
   void take_head(const Image& image);
   void take_pieces(const Image& image);
+  void take_late(const Block& block, std::string_view bytes);
   void take_block(const Block& block, std::string_view bytes);
 
   const uint64_t cut_;

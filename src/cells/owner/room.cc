@@ -1,6 +1,7 @@
 #include "cells/owner/room.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace ringcheck::cells {
 namespace {
@@ -13,22 +14,34 @@ constexpr uint64_t kPinnedShare = 16;     // Logs are dropped for this much at a
 
 }  // namespace
 
-Room::Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault)
-    : setup_(setup), store_(store), post_(post), holdings_(holdings), vault_(vault) {
+Room::Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault,
+           std::function<bool()> drop_images)
+    : setup_(setup),
+      store_(store),
+      post_(post),
+      holdings_(holdings),
+      vault_(vault),
+      drop_images_(std::move(drop_images)) {
   store.relieve = [this] { relieve(); };
+  store.keep_up = [this] {
+    while (store_.arena.crowded() && make(setup_.now_us())) {
+    }
+  };
 }
 
 // Tables and the states that wait may be in use, so it leaves out step 2.
 void Room::relieve() {
-  while (store_.arena.crowded()) {
+  for (bool has_freed = false; store_.arena.crowded();) {
     const std::vector<Cell*> cells = holdings_.live_cells();
-    if (!spill_piles(cells) && (store_.arena.can_spill || !pin_cold_cells(cells))) return;
+    if (spill_piles(cells) || (store_.is_disk_full && !std::exchange(has_freed, true) && free_disk()))
+      continue;
+    if (store_.arena.can_spill || !pin_cold_cells(cells)) return;
   }
 }
 
 bool Room::spill_piles(const std::vector<Cell*>& cells) {
   std::vector<Pile*> piles;
-  for (auto& [id, peer] : post_.peers()) piles.insert(piles.end(), {&peer.kept, &peer.trusted});
+  for (auto& [id, peer] : post_.peers()) std::ranges::copy(peer.copies(), std::back_inserter(piles));
   for (auto& [name, held] : vault_.pieces) piles.push_back(held.pile.get());
   for (Cell* cell : cells) piles.push_back(&cell->done);
   uint64_t moved = 0;
@@ -50,32 +63,72 @@ bool Room::pin_cold_cells(std::vector<Cell*> cells) const {
   uint64_t dropped = 0;
   for (Cell* cell : cells) {
     if (dropped > store_.arena.used_bytes() / kPinnedShare) break;
-    dropped += cell->done.bytes();
+    dropped += cell->done.held_bytes();
     cell->pin();
   }
   return dropped > 0;
 }
 
-bool Room::make(uint64_t now_us) {
-  if (now_us < next_try_us_ || (store_.arena.fill() < kAmpleFill && !store_.arena.split_due)) return false;
-  const std::vector<Cell*> cells = holdings_.live_cells();
-  store_.file.forget_refusals();
-  vault_.store.file.forget_refusals();
-  if (store_.arena.fill() >= kAmpleFill && spill_piles(cells)) return true;
-  if (holdings_.overflow().make_room(std::vector<shard::Partition*>(cells.begin(), cells.end()))) return true;
-  if (store_.arena.crowded() && !store_.arena.can_spill) {
-    if (pin_cold_cells(cells) || post_.stop_keeping()) {
-      holdings_.overflow().try_again();
-      return true;
-    }
+void Room::forget_refusals() {
+  for (Store* store : {&store_, &vault_.store}) {
+    store->file.forget_refusals();
+    store->is_disk_full = !store->file.exists();
   }
+}
+
+bool Room::trim() {
+  const bool gave = store_.file.trim();
+  return vault_.store.file.trim() || gave;
+}
+
+bool Room::free_disk() {
+  has_met_full_disk_ = true;
+  if (!store_.file.exists() || (!trim() && !drop_images_())) return false;
+  forget_refusals();
+  holdings_.overflow().try_again();
+  return true;
+}
+
+bool Room::move_to_disk(const std::vector<Cell*>& cells) {
+  forget_refusals();
+  return (store_.arena.fill() >= kAmpleFill && spill_piles(cells)) ||
+         holdings_.overflow().make_room(std::vector<shard::Partition*>(cells.begin(), cells.end()));
+}
+
+// Free disk is no gain by itself: a table that does not fit leaves some behind at each try.
+bool Room::take_a_step() {
+  const std::vector<Cell*> cells = holdings_.live_cells();
+  if (move_to_disk(cells)) return true;
+  if (!store_.arena.crowded() || store_.arena.can_spill) return false;
+  if (free_disk() && move_to_disk(cells)) return true;
+  if (!(store_.file.exists() && drop_images_()) && !pin_cold_cells(cells) && !post_.stop_keeping())
+    return false;
+  holdings_.overflow().try_again();
+  return true;
+}
+
+bool Room::make(uint64_t now_us) {
+  if (has_met_full_disk_) trim();  // Threads share a disk, and another may be far shorter of room.
+  if (now_us < next_try_us_ && (was_crowded_ || !store_.arena.crowded())) return false;
+  if (store_.arena.fill() < kAmpleFill && !store_.arena.split_due) return false;
+  if (take_a_step()) return true;
+  was_crowded_ = store_.arena.crowded();
   next_try_us_ = now_us + Pace(setup_.config.tuning).slice_us;
   return false;
 }
 
+bool Room::make_enough() {
+  if (vault_.store.is_disk_full && trim()) forget_refusals();
+  while (store_.arena.crowded() && take_a_step()) {
+  }
+  return !store_.arena.crowded() && !(vault_.store.arena.crowded() && vault_.store.is_disk_full);
+}
+
 double Room::copies_fill() const {
   uint64_t bytes = 0;
-  for (const auto& [id, peer] : post_.peers()) bytes += peer.kept.bytes() + peer.trusted.bytes();
+  for (auto& [id, peer] : post_.peers()) {
+    for (const Pile* pile : peer.copies()) bytes += pile->held_bytes();
+  }
   return static_cast<double>(bytes) / static_cast<double>(setup_.usable_bytes());
 }
 

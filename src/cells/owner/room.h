@@ -2,8 +2,9 @@
 //
 //   1. The logs of its cells and its copies go to disk. Only a split, a gift or a loss reads them.
 //   2. The states that wait go there, and then the coldest tables, as by levels.
-//   3. With the disk full too, the coldest cells drop their logs. They are then pinned to this member.
-//   4. It drops its copies, so that a loss sends the group back.
+//   3. With the disk full too, the scratch files give back their free pages, and then the images go.
+//   4. The coldest cells drop their logs. They are then pinned to this member.
+//   5. It drops its copies, so that a loss sends the group back.
 //
 // None of that can hide a state. What comes back from disk has its checksum, and the books still count what
 // is dropped: a gift or a recovery that lacks it fails the audit. Not thread-safe.
@@ -19,18 +20,28 @@ namespace ringcheck::cells {
 
 class Room {
  public:
-  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault);
+  // `drop_images` is false if it has freed no disk.
+  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault,
+       std::function<bool()> drop_images);
   Room(const Room&) = delete;
   Room& operator=(const Room&) = delete;
 
   // Does a few milliseconds of that, if any is due. True if it did.
   bool make(uint64_t now_us);
+  // Goes on for as long as memory is short. False if it still is.
+  bool make_enough();
+  // Lets other files have the disk that the scratch files no longer use. False if there is none.
+  bool trim();
   // How much is in use of what it can hold without going past step 1.
   double fill() const;
   double copies_fill() const;  // The part of that which the end of a lap would free.
 
  private:
   void relieve();
+  bool move_to_disk(const std::vector<Cell*>& cells);
+  bool take_a_step();
+  bool free_disk();
+  void forget_refusals();
   bool spill_piles(const std::vector<Cell*>& cells);
   bool pin_cold_cells(std::vector<Cell*> cells) const;
 
@@ -39,7 +50,10 @@ class Room {
   Post& post_;
   Holdings& holdings_;
   Vault& vault_;
-  uint64_t next_try_us_ = 0;
+  const std::function<bool()> drop_images_;
+  bool has_met_full_disk_ = false;
+  uint64_t next_try_us_ = 0;  // After a try that freed nothing,
+  bool was_crowded_ = false;  // and whether memory was short even then.
 };
 
 }  // namespace ringcheck::cells

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
 #include "search/common/encoding.h"
 
 namespace ringcheck::cells {
 namespace {
 
 constexpr size_t kBlockBytes = 512 << 10;
+constexpr uint64_t kImagesPerRoom = 3;
+constexpr uint64_t kLikelyCompression = 2;
 
 }  // namespace
 
@@ -37,8 +40,10 @@ void Saver::list_sources() {
     }
   }
   for (auto& [id, peer] : post_.peers()) {
-    sources_.push_back({Block::kKept, id, &peer.kept});
-    sources_.push_back({Block::kTrusted, id, &peer.trusted});
+    for (const Block::Role role : {Block::kKept, Block::kVouched, Block::kTrusted}) {
+      Pile* pile = peer.copies().at(role - Block::kKept);
+      if (pile->size() > 0) sources_.push_back({role, id, pile});
+    }
   }
   for (auto& [name, held] : vault_.pieces) {
     if (name.base != image_->label.lap.base.id) continue;
@@ -61,14 +66,17 @@ bool Saver::plan_room() {
       saved_.insert(*base);
     }
   }
-  const uint64_t room_bytes = shelf_.room_bytes();
+  compresses_ = all_bytes > shelf_.room_bytes() / kImagesPerRoom;
+  const uint64_t room_bytes = shelf_.room_bytes() * (compresses_ ? kLikelyCompression : 1);
   if (2 * shared_bytes < shelf_.bytes() && all_bytes <= room_bytes) saved_.clear();
   return all_bytes <= room_bytes || all_bytes - room_bytes <= shared_bytes;
 }
 
-bool Saver::write(Block block, const std::string& runs, std::vector<Block>& blocks) {
+bool Saver::write(Block block, std::string_view runs, std::vector<Block>& blocks) {
   block.cut = image_.value().label.cut;
   if (runs.empty()) return true;
+  block.is_compressed = compresses_;
+  if (compresses_) return shelf_.append(blocks.emplace_back(block), compress(runs, kQuickCompression));
   return shelf_.append(blocks.emplace_back(block), runs);
 }
 
@@ -101,12 +109,24 @@ bool Saver::write_pile(const Source& source) {
 }
 
 void Saver::step() {
-  if (sources_.empty()) {
-    for (const Block& block : image_.value().blocks) image_->label.bytes += block.bytes;
-    return end(shelf_.publish(*image_));
-  }
   const Source source = sources_.back();
   if (!(source.pile != nullptr ? write_pile(source) : write_waiting(*source.cell))) end(false);
+}
+
+void Saver::add_late(MemberId from, Parcel parcel, std::string_view bytes) {
+  if (!image_ || (parcel != Parcel::kStates && parcel != Parcel::kGift)) return;
+  if (!write({parcel == Parcel::kGift ? Block::kLateGift : Block::kLateStates, from}, bytes, image_->blocks))
+    end(false);
+}
+
+void Saver::seal() {
+  if (!image_) return;
+  for (const Block& block : image_->blocks) image_->label.bytes += block.bytes;
+  end(shelf_.publish(*image_));
+}
+
+void Saver::abandon() {
+  if (image_) end(false);
 }
 
 void Saver::end(bool is_whole) {

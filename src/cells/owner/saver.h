@@ -20,12 +20,16 @@ class Saver {
   Saver(Shelf& shelf, Holdings& holdings, Post& post, Vault& vault)
       : shelf_(shelf), holdings_(holdings), post_(post), vault_(vault) {}
 
-  // Takes the label, books and effort. Of the earlier images, only that of `kept_cut` will stay. Until the
-  // end, no state may be filed or expanded.
+  // Takes the label, books and effort. Of the earlier images, only that of `kept_cut` will stay. While it
+  // is busy, no state may be filed or expanded.
   void begin(Image image, uint64_t kept_cut);
-  bool is_busy() const { return image_.has_value(); }
-  // Writes about a block. In the end the shelf has the image, unless there was no room for it.
-  void step();
+  bool is_busy() const { return !sources_.empty(); }
+  void step();  // Writes about a block.
+
+  // The image is then open. These three do nothing if there is none, as when it has had no room.
+  void add_late(MemberId from, Parcel parcel, std::string_view bytes);
+  void seal();  // Puts it on the shelf.
+  void abandon();
 
  private:
   // What has been written of a pile.
@@ -46,7 +50,7 @@ class Saver {
   bool plan_room();
   bool write_waiting(Cell& cell);
   bool write_pile(const Source& source);
-  bool write(Block block, const std::string& runs, std::vector<Block>& blocks);
+  bool write(Block block, std::string_view runs, std::vector<Block>& blocks);
   void end(bool is_whole);
 
   Shelf& shelf_;
@@ -57,6 +61,7 @@ class Saver {
   std::map<uint64_t, Saved> base_;  // and its piles, by Pile::serial().
   std::optional<Image> image_;      // In hand.
   uint64_t kept_cut_ = 0;
+  bool compresses_ = false;  // That takes a twentieth of the search's time, so only if the disk is short.
   std::map<uint64_t, Saved> saved_;
   std::vector<Source> sources_;  // The last is next.
 };

@@ -25,7 +25,8 @@ using TrailerBytes = std::array<char, sizeof(Trailer)>;
 std::string file_of(std::string_view kind, uint64_t cut) { return fmt::format("{}-{:020}", kind, cut); }
 
 std::string file_of(const Block& block) {
-  return file_of(block.role == Block::kWaiting ? kImageFile : "piles", block.cut);
+  return file_of(block.role == Block::kWaiting || block.role >= Block::kLateStates ? kImageFile : "piles",
+                 block.cut);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // The images on a member's disk. Each cut has up to two files: `piles-CUT`, whose blocks later images may
-// share, and `image-CUT`, with the states that waited, and then the Image itself. Nothing that is read is
-// believed before its checksum. Not thread-safe.
+// share, and `image-CUT`, with the states that waited, the late parcels, and then the Image itself. Nothing
+// that is read is believed before its checksum. Not thread-safe.
 #pragma once
 
 #include <cstdint>

@@ -29,11 +29,16 @@ struct Store {
   const size_t words;
   // Set by Room. Whatever takes much memory in one call of work() calls it between two runs of records.
   std::function<void()> relieve = [] {};
+  // Likewise, where tables and the states that wait may go to disk too.
+  std::function<void()> keep_up = [] {};
+  // Piles compress no more pages until Room has looked at the disk again.
+  bool is_disk_full = !file.exists();
+
   uint64_t serials = 0;  // The last that a pile took.
 
   // Buffers that all piles share: a run, and the page that was last read from disk.
   std::string run;
-  std::vector<char> page;
+  std::string page;
   std::optional<uint64_t> page_checksum;
 };
 

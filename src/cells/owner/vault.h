@@ -25,11 +25,13 @@ struct Vault {
   void drop_if(const auto& is_useless) {
     std::erase_if(bases, [&](const auto& entry) { return is_useless(entry.second); });
     std::erase_if(pieces, [&](const auto& entry) { return !bases.contains(entry.first.base); });
+    std::erase_if(declined, [&](const PieceName& name) { return !bases.contains(name.base); });
   }
 
   Store store;  // Its own, so that an epoch's scratch file ends with the epoch.
   std::map<uint64_t, Base> bases;
   std::map<PieceName, Held> pieces;
+  std::vector<PieceName> declined;  // As in Inventory.
 };
 
 }  // namespace ringcheck::cells

@@ -21,7 +21,7 @@ struct ConformOptions {
   std::string file;
   std::vector<std::string> logs;
   std::vector<std::string> defines;
-  uint64_t max_states = 5'000'000;
+  uint64_t max_states = 20'000'000;
   bool json = false;
 };
 
@@ -66,7 +66,7 @@ Action define_conform(CLI::App& app) {
   app.add_option("LOG", options->logs, "The events of its hosts, as JSON Lines")->required()->type_name("");
   add_define_option(app, options->defines, false);
   add_count_option(app, "--max-states", options->max_states, UINT32_MAX / 2,
-                   "End as incomplete past this many states (default: 5e6)");
+                   "End as incomplete past this many states (default: 2e7)");
   app.add_flag("--json", options->json, "Print one JSON object, and nothing else");
   return [options] { return run_conform(*options); };
 }

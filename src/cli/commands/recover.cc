@@ -6,8 +6,10 @@
 
 #include "base/error.h"
 #include "base/printable.h"
+#include "cli/client.h"
 #include "cli/command.h"
 #include "cli/local_cluster.h"
+#include "cli/options.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/folder.h"
@@ -21,13 +23,16 @@ constexpr const char* kRenewTokens =
     "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new one, and "
     "`ringcheck token NAME` for each user once the cluster is ready.";
 
-// Gives whether a running coordinator took the word.
-bool leave_word(const std::filesystem::path& dir, const char* name) {
-  using namespace std::chrono_literals;
+void require_job_store(const std::filesystem::path& dir) {
   if (!coordinator::holds_job_store(dir)) {
     throw InputError(
         fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
   }
+}
+
+// Gives whether a running coordinator took the word.
+bool leave_word(const std::filesystem::path& dir, const char* name) {
+  using namespace std::chrono_literals;
   coordinator::give_word(dir / name);
   const auto deadline = coordinator::Clock::now() + 5s;
   while (std::filesystem::exists(dir / name)) {
@@ -65,6 +70,7 @@ Action define_found(CLI::App& app) {
 Action define_rejoin(CLI::App& app) {
   app.footer("Never do this for a folder that was put back from a backup: it could erase acknowledged jobs.");
   return [dir = add_folder_option(app)] {
+    require_job_store(*dir);
     const std::filesystem::path file = std::filesystem::path(*dir) / coordinator::kRejoinFile;
     if (!leave_word(*dir, coordinator::kRejoinFile)) {
       std::filesystem::remove(file);
@@ -81,15 +87,36 @@ Action define_rejoin(CLI::App& app) {
   };
 }
 
+// Asks each coordinator once. A stopped one cannot tell later whether the other two were working now.
+bool is_seen_to_serve(ClientOptions options) {
+  options.patience_s = std::max(options.patience_s, 0.001);
+  try {
+    Client(options).get_bytes("/jobs?limit=1");
+    return true;
+  } catch (const ApiError&) {
+    return false;
+  } catch (const InputError& error) {
+    print_note(fmt::format("{}\nSo nobody was asked whether the other coordinators work.", error.what()));
+    return false;
+  }
+}
+
 Action define_restore(CLI::App& app) {
   app.footer(
-      "It has no effect on a cluster that is running and works, or if another disk holds more. On a "
-      "stopped cluster it voids all tokens, even if the disks are sound. Jobs that this disk lacks are "
-      "lost.");
-  return [dir = add_folder_option(app)] {
-    const bool taken = leave_word(*dir, coordinator::kRestoreFile);
+      "It has no effect if DIR's coordinator serves, if the cluster that --cluster names does, or if another "
+      "disk holds more. Otherwise it voids all tokens, even if the disks are sound. Jobs that this disk "
+      "lacks "
+      "are lost.");
+  auto options = std::make_shared<ClientOptions>();
+  const auto dir = add_folder_option(app);
+  add_client_options(app, *options);
+  return [dir, options] {
+    require_job_store(*dir);
+    const bool is_needless = is_seen_to_serve(*options);
+    const bool taken = !is_needless && leave_word(*dir, coordinator::kRestoreFile);
     const std::string refusal =
-        coordinator::take_answer(std::filesystem::path(*dir) / coordinator::kRestoreFile);
+        is_needless ? coordinator::kNeedlessRestore
+                    : coordinator::take_answer(std::filesystem::path(*dir) / coordinator::kRestoreFile);
     if (!refusal.empty()) {
       print_output(printable(refusal) + ".\n");
       return ExitStatus::kOk;

@@ -24,7 +24,7 @@ nlohmann::json give_revocation(Client& client, const RevokeOptions& options) {
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
     try {
       return client.post("/revoke", {{"workers", options.workers}, {"undo", options.undo}},
-                         client.get("/workers").value("last_order", nlohmann::json(1)).dump());
+                         client.get("/workers").at("last_order").dump());
     } catch (const ApiError& error) {
       if (error.code != "overtaken" || options.undo) throw;
     }

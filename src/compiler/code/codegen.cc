@@ -2,10 +2,16 @@
 
 #include <algorithm>
 
+#include "language/sequences.h"
+
 namespace ringcheck::compiler {
 
 Codegen::Codegen(const Plan& checked, const Layout& packed, Emitter& emitter)
-    : plan(checked), program(checked.program), layout(packed), code(emitter) {
+    : plan(checked),
+      program(checked.program),
+      layout(packed),
+      code(emitter),
+      has_tags(most_tags(program) > 1) {
   for (const std::vector<bool>& eager : plan.eager) {
     wakes_.push_back(std::ranges::count(eager, true) > 0 ? 1 : 0);
   }

@@ -99,6 +99,7 @@ class Codegen {
   const Program& program;
   const Layout& layout;
   Emitter& code;
+  const bool has_tags;  // Some record has a count and another field.
   // What is being written, which decides what a doubt does there. See wide_code.h.
   enum class Writing : uint8_t { kSteps, kScan, kFinals } writing = Writing::kSteps;
   mutable std::map<uint32_t, Function> renumberings;  // By thread, once written. See date_code.h.

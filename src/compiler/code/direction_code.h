@@ -8,6 +8,7 @@
 
 #include "compiler/code/adapter_memory.h"
 
+#include "language/failures.h"
 #include "language/tables/stages.h"
 
 namespace ringcheck::compiler {
@@ -107,6 +108,8 @@ class DirectionCode {
   Value denied() const { return state_.denied.get(code_); }
   Value denial_is_next() const;
   Value orphans() const { return state_.orphans.get(code_); }
+  void set_orphans(Orphans orphans) const;  // With no regions.
+  Value has_read_to_resend() const;
   void leave_orphans() const;  // The requester is about to give up its requests.
   void await_words(uint32_t region, int64_t revoke_bit) const;
   Value has_awaited_words(uint32_t region, int64_t revoke_bit) const;
@@ -143,6 +146,8 @@ class DirectionCode {
   void requester_fails(int64_t first_status);
   void responder_fails() const;
   Value has_accepted() const { return placing() || delayed() || unexecuted(); }  // And could lose it.
+  Value is_unread_word(Value index) const;
+  Value would_keep_accepted() const;  // As has_accepted() once dead values are gone.
   void lose_placement_queue();
   void drop_packets() const;
   void truncate_items(Value size) const;
@@ -319,5 +324,7 @@ void see_doorbells(const Codegen& codegen, EndId end);  // Its adapter has seen 
 
 // Puts an end in error, unless it is, and gives the wake set.
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);
+// Likewise, unless its dead adapter ignores that.
+int64_t close_end(const Codegen& codegen, std::vector<DirectionCode>& directions, EndId end);
 
 }  // namespace ringcheck::compiler

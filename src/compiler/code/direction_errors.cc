@@ -4,6 +4,24 @@
 
 namespace ringcheck::compiler {
 
+Value DirectionCode::is_unread_word(Value index) const {
+  Value unread = 0;
+  for (const uint32_t array : state_.targets.arrays()) {
+    unread = unread || (!codegen_.plan.usage.arrays[array].read &&
+                        below(item(index, Part::kAddress) - state_.targets.base(array),
+                              codegen_.program.arrays[array].size));
+  }
+  return unread && item_is(index, Item::kWord);
+}
+
+// Small steps place unread words at once. A pull does not, but must offer no step that only they allow.
+Value DirectionCode::would_keep_accepted() const {
+  if (!codegen_.plan.dead().ends[end_].unread_words) return has_accepted();
+  const Cell keeps = code_.cell(delayed() || unexecuted());
+  code_.for_range(0, placing(), [&](Value index) { keeps.set(keeps.get() || !is_unread_word(index)); });
+  return keeps.get();
+}
+
 // What is left of a request that is cut short counts as a whole one.
 void DirectionCode::truncate_items(Value size) const {
   state_.items.truncate(code_, size);
@@ -101,7 +119,7 @@ void DirectionCode::responder_fails() const {
   flush_receives();
   abandon_atomics();
   lose_late_pieces();
-  state_.orphans.set(code_, 0);
+  set_orphans(kNoOrphans);
   codegen_.layout.directions[peer_of(end_)].serving.set(code_, 0);
   if (plan_.drops_packets) {
     drop_packets();
@@ -127,6 +145,14 @@ int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t firs
   sending.requester_fails(first_status);
   receiving.responder_fails();
   return sending.wake_self() | sending.wake_senders() | receiving.wake_receivers();
+}
+
+int64_t close_end(const Codegen& codegen, std::vector<DirectionCode>& directions, EndId end) {
+  const Column& serving = codegen.layout.directions[end].serving;
+  int64_t wakes = 0;
+  codegen.code.when(codegen.program.dead_adapters_ignore_close ? !serving.get(codegen.code) : Value(1),
+                    [&] { wakes = fail_end(directions, end, kFlushed); });
+  return wakes;
 }
 
 // The rules.
@@ -177,7 +203,7 @@ void fire_vanish(const Writing& at, Value /*choice*/) {
         vanished.total_bits() == 0 ? 0 : direction.sending() != 0 && !vanished.get(at.code),
         [&] { vanished.set(at.code, 1); }, [&] { direction.drop_packets(); });
   };
-  at.state().orphans.set(at.code, 0);
+  direction.set_orphans(kNoOrphans);
   at.code.when(direction.error(), vanish_in_error, [&] { direction.lose_late_pieces(); });
 }
 
@@ -220,8 +246,12 @@ void fire_stop(const Writing& at, Value /*choice*/) {
   const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
   Value can_lose = 0;
   for (const EndId end : ends) {
+    const DirectionLayout& state = at.layout.directions[end];
+    const uint32_t pool = at.program.pool_of(end);
+    const Value has_pool =
+        pool != kNone && at.program.pools[pool].is_private() ? state.serving.get(at.code) : 0;
     can_lose = can_lose ||
-               (at.layout.directions[end].dying.get(at.code) && at.directions[peer_of(end)].has_accepted());
+               (state.dying.get(at.code) && (at.directions[peer_of(end)].would_keep_accepted() || has_pool));
   }
   at.code.leave_if(!can_lose, kNotEnabled);
   int64_t wakes = 0;

@@ -4,20 +4,42 @@
 
 namespace ringcheck::compiler {
 
+static void set_orphans_of(Emitter& code, const DirectionLayout& direction, Orphans orphans) {
+  if (direction.orphans.total_bits() == 0) return;
+  direction.orphans.set(code, orphans);
+  direction.orphan_regions.truncate(code, 0);
+}
+
 void change_key(const Codegen& codegen, uint32_t region) {
   const Column& key = codegen.layout.keys[region];
   key.set(codegen.code, (key.get(codegen.code) + 1) % Region::kKeys);
   for (const DirectionLayout& direction : codegen.layout.directions) {
-    const Value orphans = direction.orphans.get(codegen.code);
-    direction.orphans.set(codegen.code, select(orphans & orphan_in(region), kWrongOrphan, orphans));
+    if (direction.orphans.total_bits() == 0) continue;
+    codegen.code.when(direction.orphan_regions.get(codegen.code, region),
+                      [&] { set_orphans_of(codegen.code, direction, kWrongOrphan); });
   }
 }
 
+void DirectionCode::set_orphans(Orphans orphans) const { set_orphans_of(code_, state_, orphans); }
+
 void DirectionCode::add_orphan(const Queue& queue, Value index) const {
-  Value all = orphans();
-  for (int64_t region = 0; region < queue.range(Part::kRegion).high; ++region)
-    all = all | select(queue.get(code_, index, Part::kRegion) == region + 1, orphan_in(region), 0);
-  state_.orphans.set(code_, select(all & kWrongOrphan || has_wrong_key(queue, index), kWrongOrphan, all));
+  const Value region = queue.get(code_, index, Part::kRegion);
+  code_.when(region != 0, [&] {
+    state_.orphan_regions.set(code_, region - 1, 1);
+    code_.when(
+        orphans() == kWrongOrphan || has_wrong_key(queue, index), [&] { set_orphans(kWrongOrphan); },
+        [&] { state_.orphans.set(code_, kRightOrphans); });
+  });
+}
+
+Value DirectionCode::has_read_to_resend() const {
+  const Cell found = code_.cell(0);
+  code_.for_range(0, state_.accepted.get(code_), [&](Value index) {
+    const Value region = due(index, Part::kRegion);
+    code_.when(due_is(index, Due::kSample) && region != 0,
+               [&] { found.set(found.get() || !state_.orphan_regions.get(code_, region - 1)); });
+  });
+  return found.get() && orphans() != kWrongOrphan && !reaches_no_responder() && !peer_is_rejoining();
 }
 
 void DirectionCode::leave_orphans() const {
@@ -145,6 +167,22 @@ Value may_deny_orphan(const Writing& at) {
   return direction.orphans() == kWrongOrphan && !direction.unexecuted() && !direction.reaches_no_responder();
 }
 
+Value may_resend_read(const Writing& at) {
+  const DirectionCode& direction = at.direction();
+  return at.action.choice != 0 ? direction.can_time_out(ActionKind::kTimeOutByLinkFailure)
+                               : direction.can_time_out(ActionKind::kTimeOutByLoss) ||
+                                     direction.can_time_out(ActionKind::kTimeOutOnFailedPath);
+}
+
+void fire_resend_read(const Writing& at, Value choice) {
+  const DirectionCode& direction = at.direction();
+  const bool by_loss = at.action.choice == 0;
+  at.code.leave_if(choice > 1 || !direction.has_read_to_resend(), by_loss ? kNotEnabled : kNoMoreChoices);
+  const ActionKind timer = by_loss ? ActionKind::kTimeOutByLoss : ActionKind::kTimeOutByLinkFailure;
+  at.code.when(direction.can_time_out(timer), [&] { direction.pay_for_time_out(timer); });
+  direction.leave_orphans();
+}
+
 void fire_get_denial(const Writing& at, Value /*choice*/) {
   at.code.leave_if(!at.direction().denial_is_next(), kNotEnabled);
   at.code.leave(fail_end(at.directions, at.actor, kAccess));
@@ -164,6 +202,14 @@ constexpr auto kRegionTable = std::to_array<NativeRule>({
      .may_be_enabled = may_deny_orphan,
      .fire = [](const Writing& at,
                 Value) { at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed)); },
+     .is_pulled = true},
+    {.kind = ActionKind::kResendRead,
+     .exists =
+         [](const Site& at) {
+           return only_if(resends_reads(at.program, at.actor), at.program.link_failures > 0);
+         },
+     .may_be_enabled = may_resend_read,
+     .fire = fire_resend_read,
      .is_pulled = true},
     {.kind = ActionKind::kGetDenial,
      .exists = [](const Site& at) { return only_if(at.plan.usage.ends[at.actor].posts_keys()); },

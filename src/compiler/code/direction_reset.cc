@@ -114,7 +114,7 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
-  state_.orphans.set(code_, 0);
+  set_orphans(kNoOrphans);
   if (plan_.mixes_connections) {
     close_last_request();
     const Value own_end = select(first_of_connection(placing()) < placing(), placing(), 0);

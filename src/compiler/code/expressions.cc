@@ -73,6 +73,7 @@ Value operate(Emitter& code, const Program& program, const Expr& expr, Value a, 
 }  // namespace
 
 Value Codegen::fit(Value value, const Range& from, const Type& to) const {
+  if (is_counted_record(to)) return value;
   if (to.sequence != kNone) {
     const WideCode wide(*this, to.sequence);
     code.leave_if(
@@ -144,6 +145,12 @@ Value Codegen::evaluate(ExprId id, const Variables& variables) const {
       return WideCode(*this, expr.range.sequence).length();
     case Op::kNear:
       return wide.near(a);
+    case Op::kPack:
+      return a + of(expr.b) * kTagUnit;
+    case Op::kCountOf:
+      return without_tag(a);
+    case Op::kTagOf:
+      return (a + kTagUnit / 2) / kTagUnit;
     default: {
       const auto [left, right] = wide.operands(expr, a, of(expr.b));
       return operate(code, program, expr, left, right);

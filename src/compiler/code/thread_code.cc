@@ -268,7 +268,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kPostRecv: post_receive(codegen_, at.number); break;
     case Code::kHasCompletion: case Code::kHasNotice: case Code::kHasRoom: case Code::kFailed: case Code::kDrained: write_test(pc); break;
     case Code::kQuiet: write_quiet(at); break;
-    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); wake(fail_end(directions_, end, kFlushed)); }); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); wake(close_end(codegen_, directions_, end)); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:

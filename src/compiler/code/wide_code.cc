@@ -46,7 +46,8 @@ void WideCode::doubt_comparison(Op op, Value a, Value b) const {
   const bool zero_is_like_below = picks || op == Op::kGt || op == Op::kLe;
   const Value undecided = (level > 0 && least < (zero_is_like_above ? 0 : 1)) ||
                           (level < 0 && least > (zero_is_like_below ? 0 : -1));
-  codegen_.code.when(undecided, [&] {
+  const Value tags_agree = codegen_.has_tags ? without_tag(a - b) == a - b : 1;
+  codegen_.code.when(undecided && tags_agree, [&] {
     doubt_if(spans_the_end(level), Doubt::kEnd);
     doubt_if(!spans_the_end(level), Doubt::kGap);
   });
@@ -82,7 +83,9 @@ Value WideCode::residue(ExprId id, Value value) const {
 Value WideCode::read(Value value) const {
   if (sequence_ != kNone) {
     doubt_if(((value + kMostPlain) & (kLevel - 1)) >= 3 * kMostPlain, Doubt::kHopeless);
-    doubt_if(value < kLevel / 2 && codegen_.layout.turns[sequence_].get(codegen_.code), Doubt::kFixed);
+    doubt_if((codegen_.has_tags ? without_tag(value) : value) < kLevel / 2 &&
+                 codegen_.layout.turns[sequence_].get(codegen_.code),
+             Doubt::kFixed);
   }
   return value;
 }

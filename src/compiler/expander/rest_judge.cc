@@ -167,7 +167,7 @@ bool RestJudge::any_candidate(Tier first, Tier last, const Visit& visit) const {
 }
 
 bool RestJudge::is_quiet() {
-  std::ranges::copy(state_, here_.begin());
+  copy_words(state_, here_.data());
   stepper_.scan(here_.data());
   return !any_candidate(kFabric, kFabric,
                         [&](uint32_t action) { return is_enabled(take_first_choice(action, here_)); });
@@ -477,7 +477,7 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
     }
     return;
   }
-  std::ranges::copy(state_, rest_.begin());
+  copy_words(state_, rest_.data());
   // Only a quiet state's answer counts, and that has nothing under way on a failed path.
   layout_.paths_are_cut.initialise(rest_, 1);
   begin_walk(kAnyGoal);

@@ -110,7 +110,7 @@ void WaySearch::remember_all_cut() {
 }
 
 void WaySearch::start(std::span<const uint64_t> root) {
-  std::ranges::copy(root, next_.begin());
+  copy_words(root, next_.data());
   release();
   states_ = 0;
   slots_.assign(kFirstSlots, 0);
@@ -294,7 +294,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   if (states_ == chunks_.size() * kChunkStates) {
     chunks_.emplace_back(kChunkStates * next_.size());
   }
-  std::ranges::copy(next_, state_at(states_).begin());
+  copy_words(next_, state_at(states_).data());
   path_.push_back({static_cast<uint32_t>(states_)});
   slot = ++states_;
   if (2 * states_ > slots_.size()) {

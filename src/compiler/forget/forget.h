@@ -13,21 +13,22 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
 void sort_placement(const Codegen& codegen, EndId end);
 void sort_datagrams(const Codegen& codegen, EndId end);  // Those in flight, which have no order.
 
-// The entry for where the thread rests, and for its variables.
-Value look_up(const Codegen& codegen, uint32_t thread, std::span<const Lookup> by_pc);
-
 // What the threads of a state may yet do. It must be made at the start of the function that uses it.
 class ProspectCode {
  public:
   explicit ProspectCode(const Codegen& codegen);
 
   Value of(uint32_t thread, const std::function<uint64_t(const Prospect&)>& part) const;
+  Value row_of(uint32_t thread, size_t classes) const {
+    return entries_[thread][1 + classes];
+  }  // Of their leaders.
   Value may_use(EndId end, Use use) const;
   Value may_read(uint32_t address) const;
 
  private:
   const Codegen& codegen_;
-  std::vector<Value> indices_;  // For each thread, in Prospects::all.
+  // For each thread: its index in Prospects::all, and then the row of each of its classes.
+  std::vector<std::vector<Value>> entries_;
 };
 
 // What the parts of define_forget() share.

@@ -50,15 +50,10 @@ void forget_deaths(const Forgetting& forgetting) {
   forgetting.code.when(over, [&] { forgetting.codegen.layout.nic_failures.set(forgetting.code, 0); });
 }
 
-}  // namespace
-
-void forget_faults(const Forgetting& forgetting) {
+void forget_time_outs(const Forgetting& forgetting) {
   const auto& [codegen, code, directions, prospects] = forgetting;
   const Program& program = codegen.program;
   const Layout& layout = codegen.layout;
-  if (program.loss + program.link_failures + program.nic_failures == 0) {
-    return;
-  }
   std::vector<Value> in_use(program.paths.size());
   Value times_out = 0;
   Value repeats = 0;
@@ -85,7 +80,19 @@ void forget_faults(const Forgetting& forgetting) {
   for (size_t path = 0; path < in_use.size(); ++path) {
     keep_if(layout.failed_paths, path, in_use[path]);
   }
-  if (program.nic_failures > 0) {
+}
+
+}  // namespace
+
+void forget_faults(const Forgetting& forgetting) {
+  const auto& [codegen, code, directions, prospects] = forgetting;
+  // Most states have spent their faults.
+  Value left = codegen.layout.loss.get(code) | codegen.layout.link_failures.get(code);
+  for (size_t path = 0; path < codegen.program.paths.size(); ++path) {
+    left = left | codegen.layout.failed_paths.get(code, path);
+  }
+  code.when(left, [&] { forget_time_outs(forgetting); });
+  if (codegen.program.nic_failures > 0) {
     forget_deaths(forgetting);
   }
 }

@@ -40,7 +40,8 @@ class PacketForgetter {
     }
     code_.when(rules_.peer_error && direction_.error() && !direction_.responder_error(), [&] {
       code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(), [&] {
-        Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}, {&state_.orphans, 0}});
+        Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}});
+        direction_.set_orphans(kNoOrphans);
       });
     });
   }
@@ -54,25 +55,15 @@ class PacketForgetter {
   }
 
  private:
-  Value is_unread_word(Value index) const {
-    Value unread = 0;
-    for (const uint32_t array : state_.targets.arrays()) {
-      unread = unread || (!codegen_.plan.usage.arrays[array].read &&
-                          below(direction_.item(index, Part::kAddress) - state_.targets.base(array),
-                                codegen_.program.arrays[array].size));
-    }
-    return unread && direction_.item_is(index, Item::kWord);
-  }
-
   void forget_unread_words() const {
-    code_.repeat_while([&] { return direction_.placing() && is_unread_word(0); },
+    code_.repeat_while([&] { return direction_.placing() && direction_.is_unread_word(0); },
                        [&] { DirectionCode(codegen_, end_).remove_item(0); });
     code_.when(
         rules_.late_unread_words && direction_.error() && direction_.has_packets() && !direction_.sending(),
         [&] {
           const Cell all = code_.cell(1);
           code_.for_range(direction_.placing(), state_.items.size(code_),
-                          [&](Value index) { all.set(all.get() && is_unread_word(index)); });
+                          [&](Value index) { all.set(all.get() && direction_.is_unread_word(index)); });
           code_.when(all.get(), [&] { direction_.drop_packets(); });
         });
   }

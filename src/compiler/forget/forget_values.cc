@@ -18,7 +18,7 @@ Type followers_of(const Type& values, const auto& leader_of) {
   return found;
 }
 
-void forget_classes(const Codegen& codegen, uint32_t thread, const ValueClasses& classes) {
+void forget_classes(const Codegen& codegen, const ValueClasses& classes, Value row) {
   Emitter& code = codegen.code;
   const Type& values = classes.source.values;
   std::vector<uint64_t> leaders;
@@ -30,7 +30,6 @@ void forget_classes(const Codegen& codegen, uint32_t thread, const ValueClasses&
     lows.push_back(followers.low);
     highs.push_back(followers.high);
   }
-  const Value row = look_up(codegen, thread, classes.lookups);
   const auto leader_of = [&](Value value) {
     return code.table(leaders, row * (values.high - values.low + 1) + (value - values.low)) + values.low;
   };
@@ -157,8 +156,9 @@ void forget_slots(const Codegen& codegen, const Slots& slots) {
 void forget_values(const Forgetting& forgetting) {
   const DeadValues& dead = forgetting.codegen.plan.dead();
   for (uint32_t thread = 0; thread < dead.threads.size(); ++thread) {
-    for (const ValueClasses& classes : dead.threads[thread].classes) {
-      forget_classes(forgetting.codegen, thread, classes);
+    const std::vector<ValueClasses>& all = dead.threads[thread].classes;
+    for (size_t index = 0; index < all.size(); ++index) {
+      forget_classes(forgetting.codegen, all[index], forgetting.prospects.row_of(thread, index));
     }
   }
   for (const PassedValues& passed : dead.passed) {

@@ -37,8 +37,9 @@ Census::Census(const NativeModel& model, Stepper& stepper, Of what)
 // A narrower place can only hold a constant, which needs no shifting.
 [[gnu::always_inline]] inline void Census::add(uint32_t sequence, const Place& place) {
   if (sequence != kNone && place.mask >= least_mask_) {
-    *end_++ = {place.read(state_), place.low, static_cast<uint16_t>(place.word),
-               static_cast<uint16_t>(place.shift), sequence};
+    const int64_t value = place.read(state_);
+    *end_++ = {what_ == Of::kPhases ? value : without_tag(value), place.low,
+               static_cast<uint16_t>(place.word), static_cast<uint16_t>(place.shift), sequence};
   }
 }
 
@@ -99,7 +100,7 @@ bool Census::add_array(const Blanked& of, uint64_t* state) {
     if (value == place.low && blanking.applies()) {
       continue;
     }
-    if (has_stream ? value <= delivered && least_of(value) <= least_of(delivered)
+    if (has_stream ? without_tag(value) <= delivered && least_of(value) <= least_of(delivered)
                    : !keeps_all && kept_[word] == 0) {
       place.write(state, place.low);
     } else {

@@ -1,4 +1,4 @@
-// The code that an Emitter writes, in static single assignment form. quick_code.h and llvm_object.h compile
+// The code that an Emitter writes, in static single assignment form. quick_code.h and llvm_module.h compile
 // it.
 #pragma once
 

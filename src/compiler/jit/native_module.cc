@@ -55,11 +55,15 @@ LLVMTargetMachineRef host_machine() {
 bool is_too_long_for_llvm(const ir::Module& module) {
   constexpr uint64_t kMostSquaredLength = 4'000'000'000'000;
   constexpr uint64_t kMostVariablesTimesBlocks = 4'000'000'000;
+  constexpr uint64_t kFewVariablesTimesBlocks = 1'000'000;
   uint64_t squared_length = 0;
   uint64_t variables_times_blocks = 0;
   for (const ir::Function& function : module.functions) {
     squared_length += function.instructions.size() * function.instructions.size();
-    variables_times_blocks += function.cells * function.blocks_in_order().size();
+    // A small function is not worth the search for those of its blocks that can be reached.
+    const uint64_t most = function.cells * function.blocks.size();
+    variables_times_blocks +=
+        most < kFewVariablesTimesBlocks ? most : function.cells * function.blocks_in_order().size();
   }
   return squared_length > kMostSquaredLength || variables_times_blocks > kMostVariablesTimesBlocks;
 }

@@ -205,8 +205,11 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
     counter(*column, can_die(plan.program, end) ? 1 : 0);
   }
   counter(layout.gave_up, plan.directions[end].late_errors && plan.directions[end].lands_early ? 1 : 0);
-  const int64_t last_orphan = orphan_in(plan.program.regions.size() - 1);
-  counter(layout.orphans, leaves_orphans(plan.program, end) ? last_orphan | (last_orphan - 1) : 0);
+  if (leaves_orphans(plan.program, end)) {
+    counter(layout.orphans, kRightOrphans);
+    layout.orphan_regions = Column(Range(0, 1), plan.program.regions.size());
+    packer.add(layout.orphan_regions, component);
+  }
 }
 
 void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout,

@@ -118,9 +118,12 @@ void MarkTable::find_sources() {
       has_rival =
           has_rival || (plan.readers.threads != std::vector{id} && loads_from(program.threads[id], array));
     }
-    for (size_t index = 0; has_rival && trust.early[array] && index < sources.size(); ++index) {
+    for (size_t index = 0; trust.early[array] && index < sources.size(); ++index) {
       Source& source = sources[index];
-      if (source.end != kNone ? targets(source.end) : storers.contains(source.thread)) {
+      // The next connection is a rival too.
+      if (source.end != kNone
+              ? targets(source.end) && (has_rival || plan.directions[source.end].mixes_connections)
+              : has_rival && storers.contains(source.thread)) {
         source.bit = uint64_t{1} << index;
         (source.end != kNone ? bit_of_end[source.end] : threads[source.thread].bit) = source.bit;
         contested[array] |= source.bit;
@@ -152,6 +155,17 @@ MarkTable::Commuting MarkTable::commuting(uint32_t id, Pc pc) const {
   return is_unseen(model.program, plan.usage, plan.can_fail, id, at) ? kIfEnabled : kNever;
 }
 
+// A `reset` is always explicit, and never follows at once.
+uint64_t MarkTable::sources_parted_by(const Instruction& at) const {
+  uint64_t parted = 0;
+  for (const EndId end : at.code == Code::kReset ? std::span(at.pick.ids) : std::span<const EndId>()) {
+    for (const EndId source :
+         {peer_of(end), model.program.queue_pair_of(end).is_loopback() ? end : peer_of(end)})
+      parted |= model.plan.directions[source].mixes_connections ? bit_of_end[source] : 0;
+  }
+  return parted;
+}
+
 void MarkTable::describe(uint32_t id) {
   const Thread& thread = model.program.threads[id];
   const ThreadLayout& layout = model.layout.threads[id];
@@ -177,6 +191,8 @@ void MarkTable::describe(uint32_t id) {
       }
     }
   }
+  std::ranges::transform(layout.rests, std::back_inserter(facts.parts_from),
+                         [&](Pc pc) { return sources_parted_by(thread.code[pc]); });
   for (const auto& [array, use] : model.plan.stale.of(id)) {
     for (const Pc pc : layout.rests) {
       if (use.remembers[pc] && contested[array] != 0 && model.plan.readers.threads != std::vector{id}) {

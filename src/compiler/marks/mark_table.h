@@ -24,10 +24,11 @@ struct MarkTable {
 
   struct OfThread {
     uint32_t reader = kNone;
-    std::vector<Commuting> steps;   // By pc.
-    std::vector<uint32_t> actions;  // By position, how many start there.
-    std::vector<bool> may_commute;  // By position.
-    std::vector<bool> may_race;     // By position: a step there can touch a marked word in memory.
+    std::vector<Commuting> steps;      // By pc.
+    std::vector<uint32_t> actions;     // By position, how many start there.
+    std::vector<bool> may_commute;     // By position.
+    std::vector<uint64_t> parts_from;  // By position: the sources whose connection a `reset` there can end.
+    std::vector<bool> may_race;        // By position: a step there can touch a marked word in memory.
     std::vector<std::vector<uint32_t>>
         remembered;  // By position: arrays of which a write leaves it an old value.
     std::vector<std::pair<uint32_t, uint64_t>> locals;  // The bits of its position and variables, by word.
@@ -63,6 +64,7 @@ struct MarkTable {
 
  private:
   void find_sources();
+  uint64_t sources_parted_by(const Instruction& at) const;
   void describe(uint32_t id);
   Commuting commuting(uint32_t id, Pc pc) const;
 };

@@ -116,6 +116,9 @@ uint32_t Marker::ready_writes(const Source& source) const {
   if (source.end == kNone) return source.queue->read_size(state);
   if (table_.has_error(source.end, state) || table_.flushes(source.end, state) != 0) return 0;
   const int64_t accepted = model_.layout.directions[source.end].placing.read(state);
+  for (uint32_t at = 0; model_.plan.directions[source.end].mixes_connections && at < accepted; ++at) {
+    if (source.queue->read(state, at, Part::kEndsConnection) != 0) return 0;
+  }
   uint32_t count = 0;
   while (count < accepted && table_.kind_of(source.end, *source.queue, state, count) == Item::kWord) ++count;
   return count;

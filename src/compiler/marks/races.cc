@@ -1,7 +1,7 @@
 // What makes early writes sound. marker.cc says what else is a race.
 //
 //  A reader that waits for a word or a notice may take the writes that it needs with it, from one source.
-// That is a placement queue that keeps its order, even across resets, cannot be lost and is not seen by
+// That is a placement queue that keeps its order, cannot be lost and is not seen by
 // `drained`; or under `tso`, the buffer of a thread that is no reader, and buffers no call or post whose time
 // could show. They must leave the words of its other arms alone. A reader also commits its own oldest store
 // at once, if that holds up its fence or its post. Only accepted words are taken, so a reader still lags by
@@ -13,6 +13,10 @@
 // remember what a replay wrote. The note goes where every run has placed those words: at the start of a
 // `settle`, which is a step of its own for that purpose, and when a later `flush` is served, unless that is
 // eager. A run must be able to leave either out.
+//
+// Under `reuse = fresh`, what comes after the responder's `reset` can pass the words that it had accepted. So
+// it is a race too if a thread is about to reset that end while the source is noted. And no write is taken
+// early from a queue that still holds words of an earlier connection.
 #include "compiler/marks/races.h"
 
 #include <boost/container/small_vector.hpp>
@@ -60,6 +64,11 @@ class RaceSearch {
       check_value(word, stores.read(state_, at, Part::kValue), facts.reader);
     }
     const int64_t position = pulled.position.read(state_);
+    if (const uint64_t parted = facts.parts_from[position] & marks_.early; parted != 0) {
+      const auto array =
+          std::ranges::find_if(table_.contested, [&](uint64_t sources) { return (sources & parted) != 0; });
+      race = race.value_or(Race{model_.program.arrays[array - table_.contested.begin()].first, kNone});
+    }
     for (const uint32_t remembered : facts.remembered[position]) {
       const Array& array = model_.program.arrays[remembered];
       for (uint32_t word = array.first; word < array.first + array.size; ++word)

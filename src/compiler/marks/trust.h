@@ -27,6 +27,7 @@ struct Scouted {
   Trust trust;                 // It has no readers if marks would not pay.
   uint32_t most_marks = 0;     // That a state should have room for.
   std::vector<uint32_t> held;  // By end: the most entries that the runs had in its queues.
+  bool is_void = false;        // They outgrew the width of a queue, and so may have missed much.
 };
 
 }  // namespace ringcheck::compiler

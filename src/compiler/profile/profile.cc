@@ -52,8 +52,7 @@ uint64_t most_delivered(const Model& model, std::span<const uint64_t> records) {
   uint64_t most = 0;
   for (size_t at = 0; at < records.size(); at += model.state_words()) {
     uint64_t sum = 0;
-    for (const BitField field : model.progress_fields())
-      sum += (records[at + field.word] & compiler::mask_of(field)) >> field.shift;
+    for (const BitField field : model.progress_fields()) sum += value_of(field, &records[at]);
     most = std::max(most, sum);
   }
   return most;

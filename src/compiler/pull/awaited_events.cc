@@ -19,7 +19,11 @@
 // one of two actions takes any hang of this state to a successor, with headway. No rest is then made.
 //
 // A state in which some event is visible, or some queue pair explicit, has steps that no history takes. It is
-// left as it is, and so is a variant with device memory, whose events need those of other parts.
+// left as it is.
+//
+// A word of device memory awaits its last drain, which happens in each rest that has its write. A read there
+// can wait for the drains of other queue pairs' words, but only of those that have been placed, and no error
+// keeps those from happening.
 #include <algorithm>
 
 #include "compiler/pull/puller.h"
@@ -44,15 +48,21 @@ EventId Puller::event_for(const Instruction& at, uint32_t pick) const {
 
 EventId Puller::last_write_for(const Move& move, const Try& first) {
   if (move.step.choice >= kPerAge || move.thread->steps[first.pc].remembers) return kNone;
-  for (EventId id = tape_.first_on_word(first.note); id != kNone; id = next_in_order(id)) {
+  EventId last = kNone;
+  EventId last_drain = kNone;
+  for (EventId id = tape_.first_on_word(first.note); id != kNone; id = events_.next_on_word(id)) {
     const Event& event = events_[id];
-    const bool is_plain = event.kind == ActionKind::kCommitStore
-                              ? event.actor != move.thread->id
-                              : event.kind == ActionKind::kPlace && !event.is_update && !event.is_of_piece;
-    if (!is_plain) break;
-    if (events_.next_on_word(id) == kNone) return id;
+    if (!event.writes) continue;
+    const bool drains = event.kind == ActionKind::kDrain;
+    const bool is_plain =
+        event.kind == ActionKind::kCommitStore
+            ? event.actor != move.thread->id
+            : drains || (event.kind == ActionKind::kPlace && !event.is_update && !event.is_of_piece);
+    const EventId before = std::exchange(drains ? last_drain : last, id);
+    if (!is_plain || (before != kNone && !event.follows.contains(before))) return kNone;
   }
-  return kNone;
+  if (last_drain == kNone) return last;
+  return last == kNone || events_[last_drain].needs[1].contains(last) ? last_drain : kNone;
 }
 
 // It adds the steps that the action has with no history.
@@ -90,8 +100,10 @@ bool Puller::comes_in_each_rest(uint32_t root, uint64_t given, Callback<EventId>
   tape_.pull(root, given, [&] {
     const EventId id = find();
     if (id == kNone) return;
-    const Event& event = events_[id];
-    if (event.kind == ActionKind::kCommitStore || !can_fail(event.actor)) {
+    const bool is_unwritten = events_[id].kind == ActionKind::kDrain && !events_[id].needs[1].empty();
+    const Event& event = events_[is_unwritten ? events_[id].needs[1].first : id];
+    if (event.kind == ActionKind::kCommitStore || event.kind == ActionKind::kDrain ||
+        !can_fail(event.actor)) {
       tape_.raise(Tape::kSure);
     } else if (is_plain_and_live(event.actor)) {
       tape_.raise(Tape::kHeeds, event.actor);
@@ -109,7 +121,7 @@ bool Puller::awaits_headway(const uint64_t* state) {
     return lanes.vanish != kNone || (lanes.time_out != kNone && (heeded_ & bit_of_end(end)) == 0);
   };
   if (std::ranges::none_of(table_.used_ends, multiplies_rests)) return false;  // One costs no more than this.
-  if (is_busy_ || !backlog_.explicit_queue_pairs().empty() || table_.has_device_memory) return false;
+  if (is_busy_ || !backlog_.explicit_queue_pairs().empty()) return false;
   const size_t own_steps = tape_.steps.size();
   const auto by_action = [&](const StepsOfAction& steps) {
     const Move& move = table_.actions[steps.action];

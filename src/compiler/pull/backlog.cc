@@ -14,6 +14,7 @@
 //   say `is_pulled`. So a new feature is slow but right until it has its event.
 // - while a fence holds a request, a packet or an orphan has a wrong key, an orphan has outlived a reset, or
 //   notices outnumber the receives that the adapter has seen, where one can be refused or the pool is shared.
+// - while a read with a key has yet to be sampled, where it can be sent again.
 // - while a notice needs a receive that is still in a store buffer, or such receives would overfill their
 //   pool.
 // - while an atomic has outlived its responder's error where an end can be reset, a packet could be

@@ -8,10 +8,6 @@
 
 namespace ringcheck::compiler {
 
-inline uint64_t mask_of(BitField field) {
-  return field.bits == 0 ? 0 : UINT64_MAX >> (64 - field.bits) << field.shift;
-}
-
 // Some bits of a state or of a set of actions, kept by the few words that have any.
 class BitSet {
  public:

@@ -2,7 +2,9 @@
 //
 // What each event needs, and what it conflicts with:
 // - Any that touches a word. Conflicts: the other events on that word, unless both only read it or both place
-//   the same value.
+//   the same value. Nor does a drain conflict with a read or a fetch by its own adapter, which sees the same
+//   value in the queue as in memory.
+//   A read whose result is dead touches none: its value lands in an array that nothing reads, and fits there.
 // - Commit. Needs: the older stores that it cannot pass.
 // - Fetch. Needs: the earlier requests' fetches.
 // - Accept. Needs: its fetches and the packets before it; any word or request placed, if the placement queue
@@ -22,6 +24,13 @@
 //   all if it is that of a time-out; and its late success, after which the error is no step.
 // - Vanish. Conflicts: the accepts of its packets.
 // - The dropping of atomics that outlived an error. Conflicts: their running.
+//
+// An error cuts off the samples of n reads and flushes, which can come in any order. But only a start of them
+// need be tried. Say that a request is not wholly sampled before the error. No later one is then
+// acknowledged, and if it is a read, no later result lands, unless `placement = any`. So a later sample can
+// be dropped from the run, which leaves all else as it is, and once the requests have failed the state is the
+// same. That does not hold where a read that is not sampled can yet be denied for its key, or can outlive a
+// reset.
 #include <algorithm>
 
 #include "compiler/pull/events.h"
@@ -65,7 +74,16 @@ void Events::list_service(EndId end, std::vector<EventId>& list) const {
   if (list.size() != first_atomic && !at(list.back()).follows.empty()) {
     std::reverse(list.begin() + first_atomic, list.end());
   }
-  list_pending(lanes(end).samples, list);
+  list_useful(end, lanes(end).samples, list);
+}
+
+// As list_pending(), but each sample of the end is taken only with those that make it useful.
+void Events::list_useful(EndId end, EventSpan span, std::vector<EventId>& list) const {
+  const size_t first = list.size();
+  list_pending(span, list);
+  const Lanes& own = lanes(end);
+  for (EventId& id : std::span(list).subspan(own.useful_samples.empty() ? list.size() : first))
+    id = own.samples.contains(id) ? id - own.samples.first + own.useful_samples.first : id;
 }
 
 void Events::list_results(EndId end, std::vector<EventId>& list) const {
@@ -85,7 +103,7 @@ void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& l
   const bool results_can_land =
       table_.plan.directions[end].late_errors && table_.plan.directions[end].lands_early;
   for (EventId id = returns.first; results_can_land && id < returns.end; ++id) {
-    list_pending(is_pending(id) ? at(id).needs[1] : EventSpan(), list);
+    list_useful(end, is_pending(id) ? at(id).needs[1] : EventSpan(), list);
   }
   const size_t first = list.size();
   list_pending(spares_served ? EventSpan() : lanes(end).acknowledgements, list);
@@ -235,7 +253,7 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
   for (EventId other = is_unseen ? kNone : tape_.first_on_word(id); other != kNone;
        other = next_on_word(other)) {
     if (!is_pending(other) || (!event.writes && !at(other).writes) || other == event.update ||
-        at(other).follows.contains(id) || runs_behind(other, id)) {
+        at(other).follows.contains(id) || runs_behind(other, id) || sees_past_drain(event, at(other))) {
       continue;
     }
     // A replay writes what its original did, and the two leave the same in either order.

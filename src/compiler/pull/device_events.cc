@@ -4,6 +4,17 @@
 #include "compiler/pull/events.h"
 
 namespace ringcheck::compiler {
+
+// Whether one is a drain, and the other reads its word through the same adapter. A read that waits for the
+// drain takes it by drain_awaited_by(). Both ways there would give a queue of n reads 2^n histories.
+bool Events::sees_past_drain(const Event& one, const Event& other) const {
+  const auto reads = [](const Event& event) {
+    return event.kind == ActionKind::kSample || event.kind == ActionKind::kFetch;
+  };
+  return (one.kind == ActionKind::kDrain ? reads(other) : other.kind == ActionKind::kDrain && reads(one)) &&
+         table_.adapter_of(one) == table_.adapter_of(other);
+}
+
 // A read waits for what is queued when it is accepted, or when a word ahead of it is placed; and for a
 // relaxed word only if a strict one has followed it. So those can come first to some purpose.
 void Events::list_device_clashes(EventId id, std::vector<EventId>& list) const {

@@ -52,6 +52,11 @@ bool DirectionReader::needs_explicit_steps() {
       has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
+  const bool may_resend = !error_ && facts_[ActionKind::kResendRead].first != kNone;
+  for (uint32_t entry = may_resend ? layout_.requests.read_size(state_) : 0; entry-- > 0;) {
+    if (facts_.due_kinds[due(entry, Part::kKind)] == Due::kSample && due(entry, Part::kRegion) != 0)
+      return true;
+  }
   // In error, orphans go with the packets that vanish.
   if (const int64_t orphans = layout_.orphans.read(state_);
       orphans == kWrongOrphan || (orphans != 0 && !error_))
@@ -256,6 +261,22 @@ void DirectionReader::read_items() {
   }
 }
 
+// clashes.cc has the argument.
+void DirectionReader::add_useful_sample(const Request& request, uint32_t entry, bool is_flush) {
+  const EventId first = lanes_.useful_samples.first;
+  const bool needs_earlier = !table_.plan.usage.ends[end_].posts_keys() &&
+                             !table_.plan.usage.resets_either_end(end_) &&
+                             (is_flush || queue_pair_.placement != Placement::kAny);
+  Event& useful = add(first + entry, ActionKind::kAcknowledge);
+  useful.automatic = true;
+  useful.follows = {first + (!needs_earlier ? request.first
+                             : is_flush     ? 0
+                                            : past_flushes_),
+                    first + request.first};
+  useful.needs = {useful.follows, EventSpan{lanes_.samples.first + entry, lanes_.samples.first + entry + 1}};
+  past_flushes_ = is_flush ? request.end : past_flushes_;
+}
+
 void DirectionReader::add_samples(const Request& request) {
   for (uint32_t entry = request.first; entry < request.end; ++entry) {
     const Due kind = facts_.due_kinds[due(entry, Part::kKind)];
@@ -269,6 +290,7 @@ void DirectionReader::add_samples(const Request& request) {
       if (kind == Due::kSample) {
         touch(id, due_field(entry, Part::kAddress), facts_.sampled, false);
       }
+      if (!sample.automatic) add_useful_sample(request, entry, kind == Due::kFlush);
     }
   }
 }
@@ -497,6 +519,7 @@ void DirectionReader::read(std::span<const uint64_t> candidates, Ties ties) {
   const uint32_t delayed = layout_.delayed.read(state_);
   lanes_.raises = shapes_.reserve(plan_.late_notices ? delayed + items_ + stale_ : 0);
   lanes_.samples = shapes_.reserve(layout_.item_kinds.has(Item::kProbe) ? entries : 0);
+  lanes_.useful_samples = shapes_.reserve(lanes_.samples.end - lanes_.samples.first);
   lanes_.failures = shapes_.reserve(plan_.late_errors ? entries : 0);
   lanes_.returns = shapes_.reserve(facts_.results.empty() ? 0 : entries);
   lanes_.acknowledgements = shapes_.reserve(entries);

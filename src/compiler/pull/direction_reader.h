@@ -60,6 +60,7 @@ class DirectionReader {
     EventSpan service;
     EventSpan packets;
   };
+  void add_useful_sample(const Request& request, uint32_t entry, bool is_flush);
   void add_samples(const Request& request);
   void add_landings(const Request& request);
   void add_returns(const Request& request);
@@ -105,6 +106,7 @@ class DirectionReader {
   uint32_t notices_ = 0;
   EventId next_atomic_ = 0;
   EventId next_raise_ = 0;
+  uint32_t past_flushes_ = 0;  // The entry behind the last flush so far that has yet to be served.
 };
 
 }  // namespace ringcheck::compiler

@@ -36,7 +36,7 @@ void EarlyCredits::place(uint64_t* state) {
     // A step that moves a thread could undo the headway of the one that gave this state.
     while (is_next(end, state) && stepper_.take(action, 0, state, next_.data()) == kTaken &&
            !table_.thread_bits.differ_in(state, next_.data())) {
-      std::ranges::copy(next_, state);
+      copy_words(next_, state);
     }
   }
 }

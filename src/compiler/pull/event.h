@@ -80,6 +80,9 @@ struct Lanes {
   EventSpan atomics;  // With their updates.
   EventSpan raises;   // One for each notice, in order.
   EventSpan samples;
+  // One for each of `samples`. It is no step, and needs that sample and the earlier ones without which it
+  // would be of no use after an error.
+  EventSpan useful_samples;
   EventSpan returns;
   EventSpan acknowledgements;
   // Under `late_successes`, one for each request that has yet to be served. It is no step, and only needs all

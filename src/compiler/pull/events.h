@@ -52,6 +52,7 @@ class Events {
 
  private:
   const Event& at(EventId id) const { return (*this)[id]; }
+  void list_useful(EndId end, EventSpan span, std::vector<EventId>& list) const;
   bool places_known_value(EventId id) const;
   bool place_the_same(EventId one, EventId other) const;
   bool updates_at_once(EventId own) const;
@@ -59,6 +60,7 @@ class Events {
   void list_held_up(const Event& atomic, std::vector<EventId>& list) const;
   void list_shut_out(EventId accept, std::vector<EventId>& list) const;
   void list_clashes_of_piece(const Event& event, std::vector<EventId>& list) const;
+  bool sees_past_drain(const Event& one, const Event& other) const;
   void list_device_clashes(EventId id, std::vector<EventId>& list) const;
 
   const PullTable& table_;

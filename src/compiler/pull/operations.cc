@@ -160,13 +160,12 @@ bool Tape::play(uint32_t root, uint64_t given) {
   Script::Place place = script_.root(root);
   const Operation* operation = &script[place];
   for (uint64_t outcome = given;; outcome = perform(operation->call, caller, states)) {
-    if (operation->outcome != outcome) {
-      place = script_.fork(place, outcome);
-      if (place == 0) {
-        return false;
-      }
+    if (operation->outcome == outcome) {
+      ++place;
+    } else if (place = script_.fork(place, outcome); place == 0) {
+      return false;
     }
-    operation = &script[++place];
+    operation = &script[place];
     if (operation->call.kind == Kind::kEnd) {
       budget -= operation->call.a;
       stepper_.count_calls(operation->call.b);

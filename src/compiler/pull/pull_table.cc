@@ -27,6 +27,20 @@ std::vector<uint32_t> words_of(const Plan& plan, const AddressSpace& space) {
   return words;
 }
 
+// A read whose result nothing can see touches no word, unless it waits for the drains of device memory.
+std::vector<uint32_t> sampled_words(const Plan& plan, EndId end, const AddressSpace& space) {
+  std::vector<uint32_t> words = words_of(plan, space);
+  for (const uint32_t array : space.arrays()) {
+    const auto sees_it = [&](const Post* post) {
+      return is_read(post->verb) && post->remote.array == array &&
+             !plan.result_is_dead(array, post->local.array);
+    };
+    if (!plan.program.arrays[array].device && std::ranges::none_of(plan.usage.ends[end].posts, sees_it))
+      std::fill_n(words.begin() + space.base(array), plan.program.arrays[array].size, kNone);
+  }
+  return words;
+}
+
 std::vector<uint32_t> arrays_in_roles(const DirectionLayout& state, Access words) {
   std::vector<uint32_t> arrays;
   const auto add = [&](uint8_t roles, const AddressSpace& space) {
@@ -162,7 +176,7 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
                           .due_kinds = kinds_by_code(state.due_kinds),
                           .targets = words_of(plan, state.targets),
                           .sources = words_of(plan, state.sources),
-                          .sampled = words_of(plan, state.sampled),
+                          .sampled = sampled_words(plan, end, state.sampled),
                           .results = words_of(plan, state.results),
                           .adapter = first_end_of_adapter(program, end),
                           .shape = shape_bits(layout, end)});

@@ -99,7 +99,7 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
         task_ == Task::kExpand && puller_->steps().all_taken() && at_.run == 0 &&
         all.size() < kMostPulledWords) {
       const std::span<uint64_t> given(room_for(all.size()), all.size());
-      std::ranges::copy(all, given.begin());
+      copy_words(all, given.data());
       if (subsumed_) written_ -= given.size() - subsumed_->keep_others(state, given);
       at_.run = puller_->steps().size();
     }

@@ -122,6 +122,24 @@ inline void Puller::take_thread_action(const Move& move, const uint64_t* state) 
   note_sureness(move, first_step, state);
 }
 
+void Puller::heed_watched_ends(const uint64_t* state) {
+  constexpr uint64_t kWatchingWork = 256;
+  const auto times_out_freely = [&](EndId end) {
+    const Lanes& lanes = backlog_.shape(end).lanes;
+    return lanes.can_time_out(ActionKind::kTimeOut) || lanes.can_time_out(ActionKind::kTimeOutOnFailedPath);
+  };
+  EndSet ends = 0;
+  for (const EndId end : table_.used_ends) {
+    if (backlog_.shape(end).lanes.time_out == kNone || table_.program.queue_pair_of(end).has_pieces())
+      continue;
+    if (!table_.plan.usage.ends[end].resets() || !(times_out_freely(end) || times_out_freely(peer_of(end))))
+      ends |= bit_of_end(end) & ~heeded_;
+  }
+  if (ends == 0 || table_.plan.cuts == Cuts::kJudged) return;
+  stepper_.count_work(kWatchingWork);
+  heeded_ |= watchers_.among(ends, state);
+}
+
 void Puller::take_visible_events() {
   EventId previous = kNone;
   for (const EventId id : backlog_.visible()) {
@@ -249,6 +267,7 @@ int64_t Puller::expand(const uint64_t* state) {
       (!seeks_rests || has_waiter)) {
     meet_failing_events(state, flags);
   }
+  if (seeks_rests && headway_ && !owes_rests) heed_watched_ends(state);
   if (seeks_rests && !(headway_ && !owes_rests && awaits_headway(state)) && !(has_waiter && must_wake())) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
   }

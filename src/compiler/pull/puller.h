@@ -14,6 +14,7 @@
 #include "compiler/pull/failing_events.h"
 #include "compiler/pull/headway.h"
 #include "compiler/pull/histories.h"
+#include "compiler/pull/watchers.h"
 
 namespace ringcheck::compiler {
 
@@ -50,7 +51,6 @@ class Puller final : private Histories::Listener {
   // The root of rests is given the bit_of_end() each heeded end, or else one of these.
   static constexpr uint64_t kMeetFailing = 1;
   static constexpr uint64_t kMustWake = 3;
-  static uint64_t bit_of_end(EndId end) { return end < 63 ? uint64_t{2} << end : 0; }
 
   // Only these go by the state and its backlog themselves (puller.cc).
   void take_steps(const uint64_t* state);
@@ -63,6 +63,7 @@ class Puller final : private Histories::Listener {
                                        : headway_->is_made(move.thread->id, state, next));
   }
   void note_sureness(const Move& move, size_t first_step, const uint64_t* state);
+  void heed_watched_ends(const uint64_t* state);
   void take_visible_events();
   void meet_failing_events(const uint64_t* state, int64_t flags);
   void find_rests(int64_t budget);
@@ -175,6 +176,7 @@ class Puller final : private Histories::Listener {
       delivering_;  // The state's actions of which each step delivers, or binds a thread to.
   bool is_delivery_due_ = false;
   std::optional<Headway> headway_;  // If sure steps spare a state its rests.
+  Watchers watchers_{table_};
   struct StepsOfAction {
     uint32_t action = 0;
     size_t first = 0;
@@ -193,7 +195,7 @@ class Puller final : private Histories::Listener {
   bool is_busy_ = false;
   bool has_older_ = true;  // The ages of a load come one after another, and the next may have a value.
   bool goes_on_ = false;   // A thread makes headway from every rest of the state.
-  uint64_t heeded_ = 0;    // A bit for each end after whose time-out one does.
+  EndSet heeded_ = 0;      // After their time-outs one does.
   std::vector<uint32_t> plain_actions_;
   std::vector<uint32_t> explicit_;  // The state's explicit queue pairs, while its starts are open.
 

@@ -24,39 +24,40 @@ void Script::append(const Operation& operation) {
   numbers_.push_back(0);
 }
 
-Script::Place Script::begin_branch(const Operation& first) {
+Script::Place Script::begin_branch() {
   numbers_.push_back(0);
-  append(first);
-  return numbers_.size() - 2;
+  return numbers_.size() - 1;
 }
 
 void Script::add_root(uint32_t root, const Operation& first) {
   roots_.resize(std::max<size_t>(roots_.size(), root + 1));
-  roots_[root] = begin_branch(first);
+  roots_[root] = begin_branch();
+  append(first);
 }
 
-bool Script::add_fork(Place from, const Operation& first) {
+bool Script::add_fork(Place from, uint64_t outcome) {
   constexpr int kOfferedBits = 16;
   offered_.resize(size_t{1} << kOfferedBits);
-  const uint64_t hash = hash_of(from, first.outcome);
+  const uint64_t hash = hash_of(from, outcome);
   const auto tag = static_cast<uint16_t>(hash >> 32U);
   if (std::exchange(offered_[hash >> (64 - kOfferedBits)], tag) != tag) return false;
   if (2 * ++fork_count_ >= forks_.size()) {
     --shift_;
+    last_slot_ = 2 * forks_.size() - 1;
     for (const Fork fork : std::exchange(forks_, std::vector<Fork>(2 * forks_.size()))) {
       if (fork.to != 0) {
         insert(fork);
       }
     }
   }
-  insert({from, begin_branch(first)});
+  insert({outcome, from, begin_branch()});
   return true;
 }
 
 void Script::insert(Fork fork) {
-  size_t slot = slot_of(fork.from, reader()[fork.to].outcome);
+  size_t slot = slot_of(fork.from, fork.outcome);
   while (forks_[slot].to != 0) {
-    slot = (slot + 1) & (forks_.size() - 1);
+    slot = (slot + 1) & last_slot_;
   }
   forks_[slot] = fork;
 }

@@ -70,21 +70,20 @@ class Script {
   Reader reader() const { return {numbers_.data(), operations_.data()}; }
 
   Place root(uint32_t root) const { return root < roots_.size() ? roots_[root] : 0; }
-  // The place of the same call with that other outcome, or 0.
+  // The place of the operation that follows that other outcome, or 0.
   Place fork(Place from, uint64_t outcome) const {
-    for (size_t slot = slot_of(from, outcome); forks_[slot].to != 0;
-         slot = (slot + 1) & (forks_.size() - 1)) {
-      if (forks_[slot].from == from && reader()[forks_[slot].to].outcome == outcome) {
-        return forks_[slot].to;
+    for (size_t slot = slot_of(from, outcome);; slot = (slot + 1) & last_slot_) {
+      const Fork& fork = forks_[slot];
+      if (((fork.from ^ from) | (fork.outcome ^ outcome)) == 0 || fork.to == 0) [[likely]] {
+        return fork.to;
       }
     }
-    return 0;
   }
 
   // These two begin a branch, which append() then adds to.
   void add_root(uint32_t root, const Operation& first);
   // It does so only for a fork that it has lately been offered before, since most never come again.
-  bool add_fork(Place from, const Operation& first);
+  bool add_fork(Place from, uint64_t outcome);
   void append(const Operation& operation);
 
   size_t bytes() const {
@@ -95,6 +94,7 @@ class Script {
 
  private:
   struct Fork {
+    uint64_t outcome = 0;
     Place from = 0;
     Place to = 0;
   };
@@ -105,7 +105,7 @@ class Script {
     return ((outcome ^ outcome >> 32U) + from * (kOdd >> 32U)) * kOdd;
   }
   size_t slot_of(Place from, uint64_t outcome) const { return hash_of(from, outcome) >> shift_; }
-  Place begin_branch(const Operation& first);
+  Place begin_branch();
   void insert(Fork fork);
 
   std::vector<uint32_t> numbers_ = {0, 0};  // By place: an index into `operations_`.
@@ -115,6 +115,7 @@ class Script {
   std::vector<Place> roots_;
   std::vector<Fork> forks_{2};
   size_t fork_count_ = 0;
+  size_t last_slot_ = 1;
   int shift_ = 63;
 };
 

@@ -83,8 +83,9 @@ void define_shape_keys(const Codegen& codegen) {
         }
         std::vector<Value> key(words_of(pieces));
         for (const auto& [bits, word, rotation] : pieces) {
-          key[word] =
-              key[word] | masked(bits) << rotation | (rotation == 0 ? 0 : masked(bits) >> (64 - rotation));
+          const Value whole = code.state_word(bits.index);
+          const Value turned = rotation == 0 ? whole : whole << rotation | whole >> (64 - rotation);
+          key[word] = key[word] | (turned & static_cast<int64_t>(std::rotl(bits.mask, rotation)));
         }
         for (size_t word = 0; word < key.size(); ++word) {
           code.set_other_word(next + word, key[word]);

@@ -5,7 +5,7 @@ namespace {
 
 // A pull gives its shorter histories first. So only so many successors before each are looked at, and only
 // so many of those are followed.
-constexpr size_t kMostSiblingsSeen = 32;
+constexpr size_t kMostSiblingsSeen = 128;
 constexpr size_t kMostSiblingsFollowed = 2;
 
 uint64_t outline_of(const BitSet& bits, const uint64_t* state) {
@@ -35,14 +35,20 @@ SubsumedSteps::SubsumedSteps(const PullTable& table, Stepper& stepper)
 size_t SubsumedSteps::keep_others(const uint64_t* state, std::span<uint64_t> successors) {
   const size_t words = stepper_.words;
   if (successors.size() <= words) return successors.size();
-  outlines_.clear();
+  const size_t count = successors.size() / words;
+  outlines_.resize(count);
   kept_.clear();
-  for (size_t index = 0; index * words < successors.size(); ++index) {
+  last_distance_ = 0;
+  uint64_t seen = 0;  // A bit for some of each outline so far. Most successors are like no other.
+  for (size_t index = 0; index < count; ++index) {
     const uint64_t* successor = &successors[index * words];
-    outlines_.push_back(outline_of(lasting_, successor));
-    if (!is_subsumed(successors.data(), index) || !table_.thread_bits.differ_in(state, successor))
+    outlines_[index] = outline_of(lasting_, successor);
+    const uint64_t bit = uint64_t{1} << (outlines_[index] * 0x9e3779b97f4a7c15 >> 58U);
+    if ((std::exchange(seen, seen | bit) & bit) == 0 || !table_.thread_bits.differ_in(state, successor) ||
+        !is_subsumed(successors.data(), index))
       kept_.push_back(index);
   }
+  if (kept_.size() == count) return successors.size();
   for (size_t place = 0; place < kept_.size(); ++place) {
     if (kept_[place] != place)
       std::copy_n(&successors[kept_[place] * words], words, &successors[place * words]);
@@ -50,17 +56,28 @@ size_t SubsumedSteps::keep_others(const uint64_t* state, std::span<uint64_t> suc
   return kept_.size() * words;
 }
 
-// An earlier one that is left out itself is subsumed by one that stays.
+// An earlier one that is left out itself is subsumed by one that stays. The histories of a time-out form a
+// grid, in which each is subsumed by the one a row before. So the distance of the last success is tried
+// first.
 inline bool SubsumedSteps::is_subsumed(const uint64_t* first, size_t index) {
   size_t followed = 0;
-  for (size_t back = 1; back <= std::min(index, kMostSiblingsSeen); ++back) {
-    if (outlines_[index - back] != outlines_[index]) continue;
-    const uint64_t* own = first + index * stepper_.words;
+  const uint64_t* own = first + index * stepper_.words;
+  const auto is_subsumed_by = [&](size_t back) {
+    if (outlines_[index - back] != outlines_[index]) return false;
     const uint64_t* other = own - back * stepper_.words;
     if (std::equal(own, own + stepper_.words, other)) return true;
-    if (lasting_.differ_in(other, own) || !has_no_less_under_way(other, own)) continue;
-    if (leads_to(other, own)) return true;
-    if (++followed == kMostSiblingsFollowed) break;
+    if (lasting_.differ_in(other, own) || !has_no_less_under_way(other, own)) return false;
+    ++followed;
+    return leads_to(other, own);
+  };
+  const size_t likely = last_distance_;
+  if (likely != 0 && is_subsumed_by(likely)) return true;
+  for (size_t back = 1; back <= std::min(index, kMostSiblingsSeen) && followed < kMostSiblingsFollowed;
+       ++back) {
+    if (back != likely && is_subsumed_by(back)) {
+      last_distance_ = back;
+      return true;
+    }
   }
   return false;
 }
@@ -73,7 +90,9 @@ bool SubsumedSteps::has_no_less_under_way(const uint64_t* from, const uint64_t* 
   const auto in_direction = [&](EndId end) {
     const DirectionLayout& direction = table_.layout.directions[end];
     return direction.items.read_size(from) >= direction.items.read_size(to) &&
-           unaccepted_items(direction, from) >= unaccepted_items(direction, to);
+           unaccepted_items(direction, from) >= unaccepted_items(direction, to) &&
+           (direction.accepted.read(from) <= direction.accepted.read(to) ||
+            table_.plan.directions[end].eager);
   };
   return std::ranges::all_of(table_.storers, in_buffer) &&
          std::ranges::all_of(table_.used_ends, in_direction);
@@ -86,7 +105,8 @@ bool SubsumedSteps::take(uint32_t action) {
   if (!has_action(unseen_.candidates, action)) return false;
   uint64_t* next = scratch_.data() + (reached_ == scratch_.data() ? stepper_.words : 0);
   const uint64_t* before = std::exchange(reached_, next);
-  return unseen_.take(action, 0, before, next) == kTaken && !table_.thread_bits.differ_in(before, next);
+  return unseen_.take_keeping(action, 0, before, next) == kTaken &&
+         !table_.thread_bits.differ_in(before, next);
 }
 
 bool SubsumedSteps::leads_to(const uint64_t* from, const uint64_t* to) {
@@ -107,7 +127,9 @@ bool SubsumedSteps::leads_to(const uint64_t* from, const uint64_t* to) {
         return false;
     }
   }
-  return std::equal(to, to + stepper_.words, reached_);
+  if (reached_ == from) return false;
+  uint64_t* last = scratch_.data() + (reached_ - scratch_.data());
+  return unseen_.forget(last) == kTaken && std::equal(to, to + stepper_.words, last);
 }
 
 }  // namespace ringcheck::compiler

@@ -31,6 +31,7 @@ class SubsumedSteps {
   BitSet lasting_;                  // All by which a step makes headway.
   std::vector<uint64_t> outlines_;  // Of each successor: a hash of those bits.
   std::vector<uint32_t> kept_;
+  size_t last_distance_ = 0;       // From the last successor that was left out to the one that subsumes it.
   std::vector<uint64_t> scratch_;  // Two states.
   const uint64_t* reached_ = nullptr;
 };

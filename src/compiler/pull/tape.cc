@@ -175,11 +175,9 @@ void Tape::write(const Call& call, uint64_t outcome) {
     return;
   }
   ensure(recorded.call == call, "a pull goes by the outcomes of its operations alone");
-  const Script::Place place = recorded.outcome == outcome ? next_ : script_.fork(next_, outcome);
-  if (place == 0) {
-    recording_ = script_.add_fork(next_, {call, outcome}) ? Recording::kAppending : Recording::kOff;
-  }
-  next_ = place + 1;
+  const Script::Place place = recorded.outcome == outcome ? next_ + 1 : script_.fork(next_, outcome);
+  if (place == 0) recording_ = script_.add_fork(next_, outcome) ? Recording::kAppending : Recording::kOff;
+  next_ = place;
 }
 
 uint64_t Tape::run(const Call& call) {

@@ -144,6 +144,7 @@ uint32_t Walker::count_choices(const Position& at, uint32_t action, uint32_t mos
   while (2 * count <= most && has(2 * count)) count *= 2;
   for (uint32_t more = count / 2; more > 0; more /= 2)
     count += count + more <= most && has(count + more) ? more : 0;
+  if (aim_ != kNone) has_hit_aim();  // A choice that was only tried must not count for the one that is taken.
   return count;
 }
 

@@ -69,7 +69,6 @@ class Walker {
   // That the last step() left, if it gave a state. It lasts until the next call that is not const.
   std::span<const uint64_t> state_before() const { return next_; }
 
-  const Lanes& lanes() const { return lanes_; }
   compiler::Stepper& stepper() { return stepper_; }  // It has the work and the coverage.
   const compiler::Stepper& stepper() const { return stepper_; }
 

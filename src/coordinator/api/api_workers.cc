@@ -10,7 +10,6 @@ namespace ringcheck::coordinator {
 namespace {
 
 using nlohmann::json;
-using Lineages = std::vector<std::vector<std::string>>;
 
 // `known` has those that the scheduler knows. A word is a name if any worker has had it for one. Nothing, if
 // it is no id either.
@@ -22,7 +21,7 @@ std::optional<WorkerRevocation> revocation_of(const JobIndex& index, const std::
   if (revoked.names.contains(word) || index.last_order_ms(word) > 0) order.name = word;
   for (const std::set<WorkerIdentity>* workers : {&known, &index.known_workers()}) {
     for (const WorkerIdentity& worker : *workers) {
-      is_id |= worker.id == word;
+      is_id |= worker.id == word || std::ranges::count(worker.former, word) > 0;
       if (worker.name != word) continue;
       order.name = word;
       if (workers == &known && !worker.id.empty() && !undo) order.ids.push_back(worker.id);
@@ -33,16 +32,17 @@ std::optional<WorkerRevocation> revocation_of(const JobIndex& index, const std::
   return WorkerRevocation{.ids = {word}};
 }
 
-// A worker that went on under new ids is barred under those too, so that their results are void as well.
-void add_later_ids(WorkerRevocation& order, const JobIndex& index, const Lineages& lineages) {
+// A worker that went on under new ids is barred under those too, so that a list of the revoked shows them.
+void add_later_ids(WorkerRevocation& order, const JobIndex& index, const std::set<WorkerIdentity>& known) {
   std::set<std::string> barred(order.ids.begin(), order.ids.end());
   for (const WorkerIdentity& worker : index.known_workers()) {
     if (worker.name == order.name) barred.insert(worker.id);
   }
-  const auto is_barred = [&](const std::string& id) { return barred.contains(id); };
-  for (const std::vector<std::string>& ids : lineages)
-    std::remove_copy_if(std::ranges::find_if(ids, is_barred), ids.end(), std::back_inserter(order.ids),
-                        is_barred);
+  for (const std::set<WorkerIdentity>* workers : {&known, &index.known_workers()}) {
+    for (const WorkerIdentity& worker : *workers) {
+      if (worker.has_any_of(barred) && barred.insert(worker.id).second) order.ids.push_back(worker.id);
+    }
+  }
 }
 
 }  // namespace
@@ -50,22 +50,19 @@ void add_later_ids(WorkerRevocation& order, const JobIndex& index, const Lineage
 Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
                              std::optional<int64_t> given_ms) {
   const json told = ask_scheduler({{"ask", "identify"}, {"workers", words}});
-  if (!told.contains("identities"))
-    throw Refusal(kUnavailable, "the scheduler is of an older release; upgrade all three coordinators first");
   std::set<WorkerIdentity> known;
-  for (const json& worker : told.at("identities")) known.insert({worker.at(0), worker.at(1)});
-  const Lineages lineages = told.value("lineages", Lineages());
+  for (const json& worker : told.at("identities"))
+    known.insert({worker.at(0), worker.at(1), worker.size() > 2 ? worker.at(2) : json::array()});
   std::vector<WorkerRevocation> orders;
   for (const std::string& word : words) {
     const auto order =
         log_.read([&](const JobIndex& index) { return revocation_of(index, known, word, undo); });
-    const auto has_it = [&](const auto& ids) { return std::ranges::count(ids, word) > 0; };
-    if (!order && std::ranges::none_of(lineages, has_it) && !revocations_.is_accused(word))
+    if (!order && !revocations_.is_accused(word))
       throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", json(word).dump()));
     orders.push_back(order.value_or(WorkerRevocation{.ids = {word}}));
     if (undo && orders.back().name.empty())
       throw Refusal(kBadRequest, "an id stays revoked; a worker gets a new one with an empty folder");
-    log_.read([&](const JobIndex& index) { add_later_ids(orders.back(), index, lineages); });
+    log_.read([&](const JobIndex& index) { add_later_ids(orders.back(), index, known); });
   }
   request.check_wanted();
   store_.revoke(orders, given_ms);

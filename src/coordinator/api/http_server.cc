@@ -28,8 +28,6 @@ constexpr uint8_t kFirstByteOfTls = 0x16;
 constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;
 
-// With this status a client turns to the next coordinator, which in an upgrade may still serve it.
-
 constexpr const char* kPagePolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; "
     "frame-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

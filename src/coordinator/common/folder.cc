@@ -48,6 +48,23 @@ std::vector<fs::path> wal_files(const fs::path& data_dir) {
   return files;
 }
 
+std::string read_past_damage(const fs::path& path, uint64_t start, size_t bytes) {
+  constexpr size_t kPageBytes = 4096;
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  std::string part(bytes, '\0');
+  const auto read = [&](size_t offset, size_t count) {
+    file.clear();
+    return !file.seekg(static_cast<std::streamoff>(start + offset))
+                .read(&part[offset], static_cast<std::streamsize>(count))
+                .bad();
+  };
+  if (read(0, bytes)) return part;
+  for (size_t offset = 0; offset < bytes; offset += kPageBytes)
+    read(offset, std::min(kPageBytes, bytes - offset));
+  return part;
+}
+
 bool holds_job_store(const fs::path& dir) {
   const auto has_data = [&](const char* name) {
     return fs::exists(wal_folder(dir / name)) || fs::exists(database_file(dir / name));

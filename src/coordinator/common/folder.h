@@ -2,6 +2,7 @@
 // Thread-safe.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -17,6 +18,9 @@ inline std::filesystem::path wal_folder(const std::filesystem::path& data_dir) {
 }
 // Oldest first. Throws std::system_error.
 std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data_dir);
+
+// A part of such a file, in which a page that cannot be read stays blank. Throws std::system_error.
+std::string read_past_damage(const std::filesystem::path& path, uint64_t start, size_t bytes);
 
 // Whether a coordinator's etcd has ever started in that folder.
 bool holds_job_store(const std::filesystem::path& dir);

@@ -3,7 +3,6 @@
 
 #include <compare>
 #include <cstdint>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -18,9 +17,6 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-// For each of some entries, the id of the one before it.
-using LogLinks = std::map<LogPosition, uint64_t>;
-
 struct History {
   LogPosition end;    // The last entry that the disk knows to be committed.
   LogPosition saved;  // The last up to there that may have saved anything for a user.
@@ -28,8 +24,6 @@ struct History {
   // Past the end, Raft's log may hold entries that two other members have confirmed to a user. These are the
   // rivals for the last such place. Whoever holds one holds the winners of the earlier places too.
   std::vector<LogPosition> unsettled{};
-  LogPosition gap{};       // The last entry up to the end of which the disk has no sound copy, if any.
-  LogLinks only_logged{};  // Those that are sound in Raft's log, and not in the database.
 
   // A place before the end that has no entry at all is only damaged.
   bool lacks(LogPosition entry) const {

@@ -18,6 +18,10 @@ inline constexpr const char* kFoundFile = "found";
 // Among the credentials: these keys have just been made for a new cluster, and none has run with them.
 inline constexpr const char* kNewKeysFile = "unused";
 
+inline constexpr const char* kNeedlessRestore =
+    "`restore` has no effect and voids no token, since the coordinators run without it. If two disks went "
+    "back in time, stop all three, empty two folders, and run it on the third";
+
 void give_word(const std::filesystem::path& file);
 
 // When the word was given. Nothing, if there is no such file, or it is a copy or cannot be read.

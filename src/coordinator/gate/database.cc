@@ -10,7 +10,9 @@
 #include <fstream>
 #include <stdexcept>
 #include <string>
+#include <utility>
 
+#include "base/durable_file.h"
 #include "coordinator/common/folder.h"
 #include "coordinator/common/small_file.h"
 
@@ -25,6 +27,7 @@ struct BoltPage {
 };
 constexpr uint16_t kBoltBranchPage = 1;
 constexpr uint16_t kBoltLeafPage = 2;
+constexpr uint16_t kBoltHeadPage = 4;
 
 // An item's key lies `distance` bytes after the item, and a leaf's value follows its key.
 struct BoltBranch {
@@ -53,6 +56,13 @@ struct BoltHead {
   uint64_t checksum;  // FNV-1a of the fields above.
 };
 constexpr int kMaxBoltDepth = 16;  // A damaged tree may have a cycle.
+
+uint64_t checksum_of(const BoltHead& head) {
+  uint64_t hash = 0xcbf29ce484222325;
+  for (const unsigned char byte : bytes_of(head).substr(0, offsetof(BoltHead, checksum)))
+    hash = (hash ^ byte) * 0x100000001b3;
+  return hash;
+}
 
 // All but the constructor throw std::out_of_range on damage.
 class BoltFile {
@@ -108,10 +118,7 @@ class BoltFile {
  private:
   void read_head(uint64_t page) {
     const auto head = read<BoltHead>(page + sizeof(BoltPage));
-    uint64_t hash = 0xcbf29ce484222325;
-    for (size_t i = 0; i < offsetof(BoltHead, checksum); ++i)
-      hash = (hash ^ reinterpret_cast<const uint8_t*>(&head)[i]) * 0x100000001b3;
-    if (hash == head.checksum && (!head_ || head.transaction > head_->transaction)) head_ = head;
+    if (checksum_of(head) == head.checksum && (!head_ || head.transaction > head_->transaction)) head_ = head;
   }
 
   // The start of a stored key, enough to compare it with `wanted`.
@@ -162,6 +169,83 @@ std::map<std::string, std::string> read_members(const std::filesystem::path& dat
   } catch (const std::out_of_range&) {
     return {};
   }
+}
+
+DatabaseWriter::DatabaseWriter(const std::filesystem::path& path)
+    : path_(path), file_(path, std::ios::binary) {
+  std::filesystem::permissions(path,
+                               std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
+void DatabaseWriter::add(std::string key, std::string value) {
+  constexpr size_t kLeafBytes = 16 << 10;  // It takes several pages, so that less of the last is wasted.
+  if (item_bytes_ >= kLeafBytes) {
+    leaves_.push_back(write_page(std::exchange(items_, {}), true));
+    item_bytes_ = 0;
+  }
+  item_bytes_ += sizeof(BoltLeaf) + key.size() + value.size();
+  items_.emplace_back(std::move(key), std::move(value));
+}
+
+// A branch must have two children at least.
+void DatabaseWriter::end_bucket(std::string name) {
+  constexpr size_t kMostChildren = 64;
+  leaves_.push_back(write_page(std::exchange(items_, {}), true));
+  item_bytes_ = 0;
+  Items level = std::exchange(leaves_, {});
+  while (level.size() > 1) {
+    const Items below = std::exchange(level, {});
+    const auto branches = static_cast<ptrdiff_t>((below.size() + kMostChildren - 1) / kMostChildren);
+    const auto start = [&](ptrdiff_t branch) {
+      return below.begin() + branch * std::ssize(below) / branches;
+    };
+    for (ptrdiff_t branch = 0; branch < branches; ++branch)
+      level.push_back(write_page({start(branch), start(branch + 1)}, false));
+  }
+  buckets_.emplace_back(std::move(name), level[0].second + bytes_of(uint64_t{0}));
+}
+
+DatabaseWriter::Items::value_type DatabaseWriter::write_page(const Items& items, bool is_leaf,
+                                                             bool has_buckets) {
+  static_assert(sizeof(BoltLeaf) == sizeof(BoltBranch));
+  std::string heads;
+  std::string bodies;
+  for (const auto& [key, value] : items) {
+    const auto distance =
+        static_cast<uint32_t>(items.size() * sizeof(BoltLeaf) - heads.size() + bodies.size());
+    const auto key_bytes = static_cast<uint32_t>(key.size());
+    heads += is_leaf ? bytes_of(BoltLeaf{has_buckets ? 1U : 0U, distance, key_bytes,
+                                         static_cast<uint32_t>(value.size())})
+                     : bytes_of(distance) + bytes_of(key_bytes) + value;
+    bodies += is_leaf ? key + value : key;
+  }
+  const size_t page_bytes = getpagesize();
+  const auto more_pages =
+      static_cast<uint32_t>((sizeof(BoltPage) + heads.size() + bodies.size() - 1) / page_bytes);
+  const BoltPage page{pages_, is_leaf ? kBoltLeafPage : kBoltBranchPage, static_cast<uint16_t>(items.size()),
+                      more_pages};
+  file_.seekp(static_cast<std::streamoff>(pages_ * page_bytes)) << bytes_of(page) << heads << bodies;
+  pages_ += 1 + more_pages;
+  return {items.empty() ? "" : items[0].first, bytes_of(page.number)};
+}
+
+// It has no list of free pages, as etcd's own has none.
+void DatabaseWriter::finish() {
+  constexpr uint64_t kMagicAndVersion = uint64_t{2} << 32 | 0xED0CDAED;
+  const auto page_bytes = static_cast<uint32_t>(getpagesize());
+  BoltHead head{kMagicAndVersion, page_bytes, 0, {pages_, 0}, UINT64_MAX};
+  write_page(buckets_, true, true);
+  head.pages = pages_;
+  for (const uint64_t page : {0, 1}) {
+    head.transaction = page;
+    head.checksum = checksum_of(head);
+    file_.seekp(static_cast<std::streamoff>(page * page_bytes))
+        << bytes_of(BoltPage{page, kBoltHeadPage}) << bytes_of(head);
+  }
+  if (!file_.flush())
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
+  std::filesystem::resize_file(path_, pages_ * page_bytes);
+  sync_path(path_);
 }
 
 }  // namespace ringcheck::coordinator

@@ -29,20 +29,10 @@ bool are_apart(const GateReport& one, const GateReport& other) {
 
 }  // namespace
 
-LogPosition gap_in_all_logs(const GateReports& disks, const GateReport& one) {
-  for (LogPosition place = one.gap;;) {
-    const auto* holder =
-        std::ranges::find_if(disks, [&](const GateReport& disk) { return disk.only_logged.contains(place); });
-    if (holder == disks.end()) return place;
-    place = {place.length - 1, holder->only_logged.at(place)};
-  }
-}
-
 std::vector<LogPosition> entries_to_compare(const GateReports& disks) {
   std::vector<LogPosition> entries;
   for (const GateReport& one : disks) {
     if (one.end.length != 0) entries.insert(entries.end(), {one.end, one.saved, one.standing.missed});
-    if (one.gap.length != 0) entries.push_back(gap_in_all_logs(disks, one));
     entries.insert(entries.end(), one.unsettled.begin(), one.unsettled.end());
   }
   return entries;

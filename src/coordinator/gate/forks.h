@@ -22,9 +22,6 @@ struct Fork {
   bool operator==(const Fork&) const = default;
 };
 
-// The last entry up to that disk's end to which no damaged log leads back, if all are read by turns.
-LogPosition gap_in_all_logs(const GateReports& disks, const GateReport& one);
-
 // What each disk must be asked for, once all have given their ends.
 std::vector<LogPosition> entries_to_compare(const GateReports& disks);
 

@@ -12,8 +12,7 @@
 //
 // `found` leaves its word in one empty folder, and that founding counts as a restore. `credentials` and `up`
 // leave a word beside new keys, which counts only if all three coordinators see that very file, and may
-// delete it. A round that finds the operator's word and needs no restore still has one recorded: a cold one
-// always, and a warm one if both others have restarted since the word.
+// delete it. A cold round that finds the operator's word and needs no restore still has one recorded.
 #include "coordinator/gate/gate.h"
 
 #include <algorithm>
@@ -334,7 +333,7 @@ void GateRound::plan_cold_start(int heir) {
                .moved_ms = moved_ms},
               partner, is_lost(partner));
   } else {
-    plan_restore(is_usable(best) && disk(best).has_had_a_leader() ? best : best_to_rebuild());
+    plan_restore(best_to_restore(best));
   }
 }
 
@@ -364,28 +363,24 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
   plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
-// The mark leads back through the entries of all old logs, which are saved again (store/gaps.h). Where that
-// chain breaks, some disk must hold the rest, or all is lost between there and what this one keeps.
-uint64_t GateRound::length_after_rebuild(const GateReport& one) const {
-  const LogPosition gap = gap_in_all_logs(members_, one);
-  const auto holds_the_rest = [&](const GateReport& other) { return other.can_rebuild && !other.lacks(gap); };
-  const uint64_t lost = std::ranges::any_of(members_, holds_the_rest)
-                            ? 0
-                            : gap.length - std::min(gap.length, one.usable_length);
-  return std::max(one.usable_length, one.saved.length - lost);
-}
-
-int GateRound::best_to_rebuild() const {
-  const int best = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
+// What a rebuilt disk lacks before its end is taken from the files of the others (store/gaps.h).
+int GateRound::best_to_restore(int best) const {
+  const int damaged = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
     const GateReport& one = members_.at(member);
-    return std::tuple(one.can_rebuild, one.disk.restored_ms, length_after_rebuild(one), one.usable_length,
+    return std::tuple(one.can_rebuild, one.disk.restored_ms, one.usable_length, one.held_entries,
                       one.restore_ms != 0, -member);
   });
-  return members_.at(best).can_rebuild ? best : kNoMember;
+  const GateReport& sound = members_.at(best);
+  const GateReport& other = members_.at(damaged);
+  if (!is_usable(best) || !sound.disk.has_had_a_leader()) return other.can_rebuild ? damaged : kNoMember;
+  const bool goes_further = other.can_rebuild && other.disk.restored_ms >= sound.disk.restored_ms &&
+                            !other.lacks(sound.end) && sound.lacks(other.saved);
+  return goes_further ? damaged : best;
 }
 
 void GateRound::plan_restore(int source) {
   source_ = source;
+  std::erase(sole_holders_, source);
   for (int member = 0; source != kNoMember && member < kCoordinatorCount; ++member) {
     if (member != source && (may_go_on(member) || !is_usable(source)) &&
         members_.at(source).may_lack_a_job_of(members_.at(member)))
@@ -399,6 +394,7 @@ void GateRound::plan_restore(int source) {
   plan_pair(
       {.kind = kStartRestore,
        .member = source,
+       .cluster = cluster(),
        .restored_ms = std::max({word.restore_ms, last_restore_ms() + 1, furthest_seen().restored_ms + 1}),
        .asked_ms = word.asked_ms},
       choose_partner((source + 1) % kCoordinatorCount, (source + 2) % kCoordinatorCount), true);

@@ -15,7 +15,8 @@
 //            spends the word, since the cluster can go on from then. So no word founds two clusters.
 //   restore  As cold, but two disks are lost or have gone back, or all were outlived (store/bookmarks.h).
 //            The best starts only on the operator's word. From then on, a disk from before it counts as lost.
-//            If no disk is sound, the one that would keep most is rebuilt (rebuild.h).
+//            If no disk is sound, or a damaged one holds all that the best does and more, the one that
+//            went furthest is rebuilt (rebuild.h).
 //
 // Old disks that have served have a history of their own, and Raft's terms say nothing between two of those.
 // So disks that were last started by different rounds first compare their job logs (forks.h). So does a
@@ -74,6 +75,7 @@ struct GateOrder {
   bool spends_word = false;  // For kStartFirst.
   bool warm = false;         // For kStop: the member may still start by itself, if it has a proof.
   bool stamp = false;        // For kSurvey: a running member notes this round.
+  uint64_t cluster = 0;      // For kStartRestore: etcd's id for the cluster, if any disk knows it.
   int64_t round_ms = 0;
   // For a start. Data from before `restored_ms` is set aside, except by kStartRestore.
   int64_t restored_ms = 0;
@@ -112,12 +114,10 @@ struct GateReport {
   LogPosition saved{};
   std::vector<LogPosition> unsettled{};
   std::vector<LogPosition> lacked{};
-  // After kStop: it is damaged, and its database or its log can replace the other (rebuild.h). Then `lacked`
-  // and `usable_length` go by what that would keep.
-  bool can_rebuild = false;
+  // These three come with a stop that compares.
+  bool can_rebuild = false;    // It is damaged, and something is left of it (rebuild.h).
   uint64_t usable_length = 0;  // Up to the last entry that may have saved anything for a user.
-  LogPosition gap{};           // As in History, if it can be rebuilt.
-  LogLinks only_logged{};      // As in History, if it is damaged.
+  uint64_t held_entries = 0;   // How many are sound.
 
   bool lacks(LogPosition entry) const { return std::ranges::count(lacked, entry) > 0; }
   bool may_lack_a_job_of(const GateReport& other) const {
@@ -164,8 +164,7 @@ class GateRound {
   bool may_go_on(int member) const;
   void plan_cold_start(int heir = kNoMember);
   void plan_founding(const std::array<int, kCoordinatorCount>& ranking);
-  uint64_t length_after_rebuild(const GateReport& one) const;
-  int best_to_rebuild() const;
+  int best_to_restore(int best) const;
   void plan_restore(int source);
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);
   int choose_partner(int preferred, int other) const;

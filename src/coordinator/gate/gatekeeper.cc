@@ -26,6 +26,7 @@
 #include "coordinator/gate/barrier.h"
 #include "coordinator/gate/database.h"
 #include "coordinator/gate/gate_json.h"
+#include "coordinator/gate/rebuild.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -46,9 +47,11 @@ constexpr Duration kWaitBeforeVouching = 3s;
 // A restore spares the administrator's token that was made for it, but none that is older than this.
 constexpr Duration kOldestSparedToken = 1h;
 
-constexpr const char* kNeedlessRestore =
-    "`restore` has no effect and voids no token, since the coordinators run without it. If two disks went "
-    "back in time, stop all three, empty two folders, and run it on the third";
+// The word may have been given before a clock was set right.
+int64_t asked_ms_of(int64_t word_ms) {
+  const int64_t now_ms = unix_time_ms();
+  return std::clamp(word_ms, now_ms - kOldestSparedToken.count(), now_ms);
+}
 
 uint32_t checksum_of(const Tether& tether) {
   return static_cast<uint32_t>(2 * tether.number + (tether.unproven ? 1 : 0));
@@ -78,6 +81,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credenti
       job_log_(std::move(job_log)),
       witness_(index, folder, etcd, peers),
       self_{.ticket = net::random_id()},
+      early_word_ms_(time_of_word_ms(folder.path() / kRestoreFile)),
       stop_timeout_(kFirstStopTimeout) {
   asked_for_receipt_.at(index) = true;
   disk_lost_ = !fs::exists(wal_folder(folder.data()));
@@ -97,7 +101,7 @@ void Gatekeeper::start() {
         std::unique_lock lock(mutex_);
         look_after_etcd();
         lock.unlock();
-        drop_needless_restore();
+        answer_restore();
       } catch (const EtcdError& error) {
         spdlog::debug("{}", error.what());
       } catch (const std::system_error& error) {
@@ -228,22 +232,36 @@ std::string Gatekeeper::rejoin_refusal(RejoinBar bar) const {
   }
 }
 
-// The word for a restore stands until a majority works, since an empty partner may take several rounds to
-// start. Being ready is not enough, since that outlasts a majority by seconds.
-void Gatekeeper::drop_needless_restore() {
+// No clock tells what the others were doing when the word was given. So unless this member was serving then,
+// it answers nobody until the job log has recorded a restore (store/job_log.h), however its etcd came to run.
+void Gatekeeper::take_restore_word(Standing& standing, int64_t restored_ms) {
+  taken_word_ms_ = time_of_word_ms(folder_.path() / kRestoreFile);
+  if (!taken_word_ms_ || asked_ms_of(*taken_word_ms_) <= std::max(restored_ms, standing.asked_ms)) return;
+  standing.asked_ms = asked_ms_of(*taken_word_ms_);
+  standing.cold_ms = std::max(standing.cold_ms, unix_time_ms());
+}
+
+// The word stands until a majority works, since an empty partner may take several rounds to start. Being
+// ready is not enough, since that outlasts a majority by seconds.
+void Gatekeeper::answer_restore() {
   const fs::path file = folder_.path() / kRestoreFile;
   if (!fs::exists(file)) return;
-  const std::optional<int64_t> asked_ms = time_of_word_ms(file);
-  if (!asked_ms) {
+  const std::optional<int64_t> word_ms = time_of_word_ms(file);
+  if (!word_ms) {
     spdlog::error("{} is a copy or cannot be read, so it is ignored; run `ringcheck restore` again",
                   file.string());
     fs::remove(file);
-  } else if (peers_.status(index_).ready) {
-    etcd_.commit({}, kBarrierStepTimeout);
-    const std::string refusal =
-        *asked_ms <= std::max(status().restored_ms, status().standing.asked_ms) ? "" : kNeedlessRestore;
-    if (!refusal.empty()) spdlog::warn("{}", refusal);
-    answer_word(file, refusal);
+    return;
+  }
+  const bool serves = peers_.status(index_).ready;
+  if (serves) etcd_.commit({}, kBarrierStepTimeout);
+  const std::lock_guard lock(mutex_);
+  if (serves) {
+    if (word_ms != taken_word_ms_) spdlog::warn("{}", kNeedlessRestore);
+    answer_word(file, word_ms == taken_word_ms_ ? "" : kNeedlessRestore);
+  } else if (self_.running && word_ms != taken_word_ms_) {
+    const int64_t restored_ms = status().restored_ms;
+    amend([&](Standing& standing) { take_restore_word(standing, restored_ms); });
   }
 }
 
@@ -276,9 +294,8 @@ void Gatekeeper::keep_proof() {
 // A log that may not be read may be sound. Its mark stands for it, so that the others can go on.
 WalReport Gatekeeper::read_log(const HighWaterMark& mark) {
   try {
-    auto [log, reach] = read_wal(folder_.data());
+    WalReport log = read_wal(folder_.data());
     log.disk.damaged |= may_have_lost_its_end(log.disk, mark, folder_.data());
-    reach_ = log.disk.damaged ? WalReach() : reach;
     unreadable_.clear();
     return log;
   } catch (const std::system_error& error) {
@@ -446,9 +463,6 @@ WalReport Gatekeeper::stop_etcd(bool keeps_proof) {
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
   const HighWaterMark mark = high_water_.on_disk();
-  rebuild_ =
-      log.disk.damaged && unreadable_.empty() ? way_to_rebuild(folder_.data(), mark, reach_) : Rebuild::kNone;
-  self_.can_rebuild = rebuild_ != Rebuild::kNone;
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -459,7 +473,6 @@ WalReport Gatekeeper::stop_etcd(bool keeps_proof) {
 
 const History& Gatekeeper::read_job_log(const WalReport& log, bool is_lost) {
   if (history_ && history_->first == log) return history_->second;
-  rebuilt_history_.reset();
   const HighWaterMark mark = high_water_.on_disk();
   const LogPosition vouched{mark.entries, mark.last_id};
   try {
@@ -470,11 +483,6 @@ const History& Gatekeeper::read_job_log(const WalReport& log, bool is_lost) {
     // saved.
     return history_.emplace(WalReport(), History{vouched, vouched, {vouched}}).second;
   }
-}
-
-const History& Gatekeeper::read_rebuilt_job_log() {
-  if (!rebuilt_history_) rebuilt_history_ = job_log_.read_with(writes_to_carry_over(folder_.data()));
-  return *rebuilt_history_;
 }
 
 // The mark spares most returning disks a reading of all their files.
@@ -495,12 +503,15 @@ void Gatekeeper::compare(const WalReport& log, const std::vector<LogPosition>& w
   self_.end = history.end;
   self_.saved = history.saved;
   self_.unsettled = history.unsettled;
-  if (self_.can_rebuild) self_.gap = history.gap;
-  if (self_.disk.damaged) self_.only_logged = history.only_logged;
-  const History& usable = rebuild_ == Rebuild::kFromDatabase ? read_rebuilt_job_log() : history;
-  self_.usable_length = (usable.unsettled.empty() ? usable.saved : usable.unsettled[0]).length;
+  self_.usable_length = (history.unsettled.empty() ? history.saved : history.unsettled[0]).length;
+  self_.held_entries = history.entries.size() - 1;
+  self_.can_rebuild = self_.disk.damaged && self_.held_entries > 0;
+  // Without its mark, nothing shows how much a disk lacks. The operator must have been told that.
+  if (self_.can_rebuild && status().vouched == 0 &&
+      time_of_word_ms(folder_.path() / kRestoreFile) == early_word_ms_)
+    self_.restore_ms = 0;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
-                       [&](LogPosition entry) { return usable.lacks(entry); });
+                       [&](LogPosition entry) { return history.lacks(entry); });
 }
 
 // What this disk has seen of the others, and all that this process has read, are of the history that ends
@@ -527,12 +538,12 @@ void Gatekeeper::move_data_to(const fs::path& aside) {
 
 void Gatekeeper::rebuild(const GateOrder& order) {
   const fs::path aside = folder_.given_up_data() / std::to_string(order.round_ms);
-  spdlog::warn("this disk's {} is damaged, so it gets a new one; the old files move to {}",
-               rebuild_ == Rebuild::kFromLog ? "database" : "log", aside.string());
+  spdlog::warn("this disk's job store is damaged, so it is made anew; the old files move to {}",
+               aside.string());
   HighWaterMark mark = high_water_.on_disk();
   mark.restored_ms = order.restored_ms;
   mark.standing = {.round_ms = order.round_ms, .cold_ms = order.cold_ms, .asked_ms = order.asked_ms};
-  rebuild_store(rebuild_, folder_, index_, mark, aside);
+  rebuild_store(folder_, index_, order.cluster, mark, aside);
   process_.forget_failures();
   condemned_ = false;
   self_.disk = read_disk().disk;
@@ -542,9 +553,8 @@ void Gatekeeper::read_words() {
   const auto read = [&](const char* name) -> int64_t {
     const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / name);
     if (!asked_ms) return 0;
-    const int64_t now_ms = unix_time_ms();
-    self_.asked_ms = std::max(*asked_ms, now_ms - kOldestSparedToken.count());
-    return now_ms;
+    self_.asked_ms = asked_ms_of(*asked_ms);
+    return unix_time_ms();
   };
   if (self_.disk.empty()) self_.found_ms = read(kFoundFile);
   self_.restore_ms = read(kRestoreFile);
@@ -594,14 +604,6 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
                     .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
                               (refilled || order.went_back || status().standing.is_in_doubt()),
                     .moved_ms = order.moved_ms};
-  // The word was given on a stopped cluster, whose other two have since started without a round. The job log
-  // then records a restore, as after a cold one.
-  const int64_t word_ms = time_of_word_ms(folder_.path() / kRestoreFile).value_or(0);
-  if (order.kind == kStartWarm && std::max(order.restored_ms, order.asked_ms) < word_ms &&
-      word_ms < order.cold_ms) {
-    standing.asked_ms = std::max(word_ms, self_.asked_ms);
-    standing.cold_ms = std::max(order.cold_ms, standing.asked_ms);
-  }
   if (discard) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
@@ -621,6 +623,7 @@ void Gatekeeper::start_etcd(const char* why, Standing standing, const GateOrder&
       std::ranges::max({high_water_.mark(), high_water_.on_disk()}, {}, &HighWaterMark::entries);
   mark.restored_ms = self_.disk.restored_ms;
   mark.standing = standing;
+  take_restore_word(mark.standing, mark.restored_ms);
   mark.standing.keeper = kNoMember;
   mark.standing.benched = false;
   high_water_.reset(mark);

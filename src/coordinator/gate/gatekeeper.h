@@ -21,8 +21,8 @@
 #include "coordinator/etcd/etcd_process.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/gate/peers.h"
-#include "coordinator/gate/rebuild.h"
 #include "coordinator/gate/tether_keeper.h"
+#include "coordinator/gate/wal.h"
 #include "coordinator/gate/witness.h"
 
 namespace ringcheck::coordinator {
@@ -32,7 +32,6 @@ class Gatekeeper {
   // As in store/stored_history.h.
   struct JobLogReader {
     std::function<History(LogPosition vouched)> read_stopped;
-    std::function<History(std::string_view writes)> read_with;
     std::function<bool(LogPosition)> running_lacks;
   };
 
@@ -66,7 +65,8 @@ class Gatekeeper {
   bool reaches_mark(const WalReport& log) const;
   void hear_rejoin();
   std::string rejoin_refusal(RejoinBar bar) const;
-  void drop_needless_restore();
+  void take_restore_word(Standing& standing, int64_t restored_ms);
+  void answer_restore();
   WalReport read_log(const HighWaterMark& mark);
   WalReport read_disk();
   void amend(const std::function<void(Standing&)>& change);
@@ -78,7 +78,6 @@ class Gatekeeper {
   void retry_if_shut_for_long();
   WalReport stop_etcd(bool keeps_proof);
   const History& read_job_log(const WalReport& log, bool is_lost);
-  const History& read_rebuilt_job_log();
   void name_last_entries(const WalReport& log, bool is_lost);
   void compare(const WalReport& log, const std::vector<LogPosition>& wanted, bool is_lost);
   void give_way(const GateOrder& order);
@@ -109,6 +108,7 @@ class Gatekeeper {
   GateReport self_;
   std::optional<WalReport> proof_;
   std::optional<WalReport> word_;  // The log that the operator has vouched for, until a witness appears.
+  std::optional<int64_t> taken_word_ms_;  // Of the `restore` that this member's etcd runs under.
   std::array<bool, kCoordinatorCount> asked_for_receipt_{};
   bool no_receipt_is_left_ = false;
   bool benched_ = false;   // As on the disk, which may have refused the note.
@@ -116,10 +116,8 @@ class Gatekeeper {
   bool condemned_ = false;
   bool has_given_way_ = false;
   std::optional<std::pair<WalReport, History>> history_;  // A gate that stays shut asks again and again.
-  std::optional<History> rebuilt_history_;                // Of the same disk.
-  std::string unreadable_;            // Why the log could not be read the last time, if so.
-  WalReach reach_;                    // Of the log when it was last read. A damaged one has none.
-  Rebuild rebuild_ = Rebuild::kNone;  // As of the last stop.
+  std::string unreadable_;                      // Why the log could not be read the last time, if so.
+  const std::optional<int64_t> early_word_ms_;  // Of a `restore` that was given before this process started.
   const Clock::time_point born_at_ = Clock::now();
   Clock::time_point started_at_;
   Clock::time_point shut_since_;

@@ -172,6 +172,12 @@ std::string Peers::advice_to_restore(int source) const {
     return "; put back any later disk that is not here, or give up what only those held with " +
            command("restore", source);
   }
+  if (source != kNoMember && status(source).disk_lost && status(source).vouched == 0) {
+    return "; all three disks are damaged or empty, so put a sound backup on one. If there is none, keep "
+           "what "
+           "is left, with no telling how many of its last jobs are gone, with " +
+           command("restore", source);
+  }
   if (source != kNoMember) {
     return "; two disks are damaged or empty, or were put back from a copy or an image, so bring one back, "
            "or give up the jobs that only they held with " +
@@ -185,7 +191,7 @@ std::string Peers::advice() const {
   const PeerStatus rounds = status(0);
   const GateObstacle obstacle = rounds.obstacle;
   if (obstacle == GateObstacle::kMixedClusters) {
-    return "; their folders come from different clusters, so empty the one that does not belong";
+    return "; their folders come from different clusters, so move those that do not belong to a safe place";
   }
   if (obstacle == GateObstacle::kForked) {
     return fmt::format(

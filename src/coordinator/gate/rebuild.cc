@@ -6,14 +6,17 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/cluster_file.h"
 #include "base/durable_file.h"
 #include "base/varint.h"
+#include "coordinator/etcd/wal_record.h"
 #include "coordinator/gate/database.h"
-#include "coordinator/gate/wal_record.h"
-#include "coordinator/gate/wal_salvage.h"
+#include "coordinator/store/remains.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -22,21 +25,38 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 using MemberIds = std::array<uint64_t, kCoordinatorCount>;
 
-json peer_urls_of(int member) { return json::array({"unix://" + Folder::member_socket(member)}); }
-
-std::optional<MemberIds> read_member_ids(const fs::path& data_dir) {
-  MemberIds ids{};
-  for (const auto& [key, text] : read_members(data_dir)) {
-    json one = json::parse(text, nullptr, false);
-    const uint64_t id = std::strtoull(key.c_str(), nullptr, 16);
-    for (int member = 0; member < kCoordinatorCount; ++member) {
-      if (one.is_object() && one["id"] == id && one["peerURLs"] == peer_urls_of(member)) ids.at(member) = id;
-    }
-  }
-  return std::ranges::count(ids, uint64_t{0}) == 0 ? std::optional(ids) : std::nullopt;
+json raft_attributes_of(int member) {
+  return {{"peerURLs", json::array({"unix://" + Folder::member_socket(member)})}};
 }
 
-// As etcd derives it at a founding.
+// etcd's JSON for a member has these parts around its id. More fields may come before the last brace.
+constexpr std::string_view kBeforeMemberId = R"({"id":)";
+std::string after_member_id(int member) {
+  const std::string attributes = raft_attributes_of(member).dump();
+  return ',' + attributes.substr(1, attributes.size() - 2);
+}
+
+// The founding's entries and the database have each member. One that is nowhere gets a new id.
+MemberIds find_member_ids(const fs::path& data_dir) {
+  const std::array endings = {after_member_id(0), after_member_id(1), after_member_id(2)};
+  std::array<std::map<uint64_t, int>, kCoordinatorCount> counts;
+  visit_matches(store_files(data_dir), std::string(kBeforeMemberId), [&](std::string_view text) {
+    uint64_t id = 0;
+    const std::string_view rest(std::from_chars(text.begin() + kBeforeMemberId.size(), text.end(), id).ptr,
+                                text.end());
+    for (int member = 0; member < kCoordinatorCount; ++member) {
+      if (rest.starts_with(endings.at(member))) ++counts.at(member)[id];
+    }
+  });
+  MemberIds ids{};
+  std::ranges::transform(counts, ids.begin(), [](const std::map<uint64_t, int>& seen) {
+    return seen.empty() ? net::random_id() | uint64_t{1} << 32
+                        : std::ranges::max_element(seen, {}, &std::pair<const uint64_t, int>::second)->first;
+  });
+  return ids;
+}
+
+// As etcd derives it at a founding. Later it takes the id from its log, whoever the members are.
 uint64_t cluster_id_of(MemberIds ids) {
   std::ranges::sort(ids);
   for (uint64_t& id : ids) id = htobe64(id);
@@ -77,7 +97,7 @@ std::string tree_of_members(const MemberIds& ids) {
   put({"0", "version"}, "3.4.0");
   for (int member = 0; member < kCoordinatorCount; ++member) {
     put({"0", "members", fmt::format("{:x}", ids.at(member)), "raftAttributes"},
-        json{{"peerURLs", peer_urls_of(member)}}.dump());
+        raft_attributes_of(member).dump());
   }
   return json{{"Root", root}}.dump();
 }
@@ -90,9 +110,8 @@ std::string snapshot_file_of(const MemberIds& ids, uint64_t term, uint64_t index
   return proto_field(1, extend_crc32c(0, snapshot)) + proto_field(2, snapshot);
 }
 
-// It begins with a snapshot at `index`.
-std::string wal_file_of(const MemberIds& ids, int member, uint64_t term, uint64_t index,
-                        const std::vector<RaftEntry>& entries) {
+// It has only a snapshot at `index`.
+std::string wal_file_of(uint64_t member_id, uint64_t cluster, uint64_t term, uint64_t index) {
   std::string file;
   uint32_t crc = 0;
   const auto add = [&](WalRecordType type, const std::string& data) {
@@ -103,65 +122,56 @@ std::string wal_file_of(const MemberIds& ids, int member, uint64_t term, uint64_
     file.append(reinterpret_cast<const char*>(&header), sizeof header).append(record).append(padding, '\0');
   };
   add(kWalCrc, "");
-  add(kWalMetadata, proto_field(1, ids.at(member)) + proto_field(2, cluster_id_of(ids)));
+  add(kWalMetadata, proto_field(1, member_id) + proto_field(2, cluster));
   add(kWalSnapshot, proto_field(1, index) + proto_field(2, term));
-  for (const RaftEntry& entry : entries)
-    add(kWalEntry, proto_field(1, entry.kind) + proto_field(2, term) + proto_field(3, ++index) +
-                       proto_field(4, entry.data));
   add(kWalState, proto_field(1, term) + proto_field(3, index));
   return file;
 }
 
-void write_new_log(const fs::path& data_dir, int member, const HighWaterMark& mark, const fs::path& draft) {
-  const std::optional<MemberIds> ids = read_member_ids(data_dir);
-  const std::optional<uint64_t> applied = read_applied_index(data_dir);
-  if (!ids || !applied) throw std::runtime_error("the database can no longer be read");
-  std::vector<RaftEntry> entries = salvage_entries_after(*applied, data_dir);
-  // The log must reach the mark, which counts reads too. Empty entries do nothing.
-  if (*applied + entries.size() < mark.raft_index) entries.resize(mark.raft_index - *applied);
-  const uint64_t term = std::max<uint64_t>(mark.raft_term, 2);
+// Each value has a revision of its own, and is stored as the protobuf message mvccpb.KeyValue.
+void write_database(const fs::path& draft, const Remains& remains, const MemberIds& ids, uint64_t index) {
+  const auto big_endian = [](uint64_t number) { return bytes_of(htobe64(number)); };
+  DatabaseWriter database(database_file(draft));
+  uint64_t revision = 1;
+  remains.visit_all([&](const KeyValue& pair) {
+    ++revision;
+    database.add(big_endian(revision) + '_' + big_endian(0),
+                 proto_field(1, pair.key) + proto_field(2, revision) + proto_field(3, revision) +
+                     proto_field(4, 1) + proto_field(5, pair.value));
+  });
+  database.end_bucket("key");
+  std::map<std::string, std::string> members;
+  for (int member = 0; member < kCoordinatorCount; ++member)
+    members[fmt::format("{:x}", ids.at(member))] =
+        fmt::format("{}{}{}}}", kBeforeMemberId, ids.at(member), after_member_id(member));
+  for (const auto& [key, text] : members) database.add(key, text);
+  database.end_bucket("members");
+  database.add("consistent_index", big_endian(index));
+  database.end_bucket("meta");
+  database.finish();
+}
 
-  fs::copy_file(database_file(data_dir), database_file(draft));
-  sync_path(database_file(draft));
-  write_durably(snapshot_file(draft, term, *applied), snapshot_file_of(*ids, term, *applied), 0600);
+// The log must reach the mark. Gives the mark that goes with the new files.
+HighWaterMark write_store(const fs::path& draft, const fs::path& data_dir, int member, uint64_t cluster,
+                          HighWaterMark mark) {
+  const Remains remains(data_dir, true);
+  const MemberIds ids = find_member_ids(data_dir);
+  mark.entries = remains.end().length;
+  mark.last_id = remains.end().last_id;
+  const uint64_t term = mark.raft_term = std::max<uint64_t>(mark.raft_term, 2);
+  const uint64_t index = mark.raft_index = std::max<uint64_t>(mark.raft_index, kCoordinatorCount);
+  write_database(draft, remains, ids, index);
+  write_durably(database_file(draft).replace_filename(fmt::format("{:016x}-{:016x}.snap", term, index)),
+                snapshot_file_of(ids, term, index), 0600);
   write_durably(wal_folder(draft) / fmt::format("{0:016x}-{0:016x}.wal", 0),
-                wal_file_of(*ids, member, term, *applied, entries), 0600);
-}
-
-// If etcd fails on a log alone, a further try would only leave one more copy. A restore that works moves the
-// mark.
-fs::path note_of_try(const fs::path& data_dir, const HighWaterMark& mark) {
-  return data_dir / fmt::format("rebuilt-at-{}", mark.entries);
-}
-
-void copy_log(const fs::path& data_dir, const HighWaterMark& mark, const fs::path& draft) {
-  for (const fs::path& file : wal_files(data_dir)) {
-    fs::copy_file(file, wal_folder(draft) / file.filename());
-    sync_path(wal_folder(draft) / file.filename());
-  }
-  sync_path(wal_folder(draft));
-  write_durably(note_of_try(draft, mark), "", 0600);
+                wal_file_of(ids.at(member), cluster != 0 ? cluster : cluster_id_of(ids), term, index), 0600);
+  sync_path(draft / "member");
+  return mark;
 }
 
 }  // namespace
 
-// Without a mark, nothing would show what the disk lacks.
-Rebuild way_to_rebuild(const fs::path& data_dir, const HighWaterMark& mark, WalReach reach) {
-  if (mark.entries == 0) return Rebuild::kNone;
-  if (!reach.has_its_beginning && read_applied_index(data_dir).value_or(0) > 0 && read_member_ids(data_dir))
-    return Rebuild::kFromDatabase;
-  return reach.has_every_entry && !fs::exists(note_of_try(data_dir, mark)) ? Rebuild::kFromLog
-                                                                           : Rebuild::kNone;
-}
-
-std::string writes_to_carry_over(const fs::path& data_dir) {
-  std::string writes;
-  for (const RaftEntry& entry : salvage_entries_after(read_applied_index(data_dir).value_or(0), data_dir))
-    writes += entry.data;
-  return writes;
-}
-
-void rebuild_store(Rebuild way, const Folder& folder, int member, const HighWaterMark& mark,
+void rebuild_store(const Folder& folder, int member, uint64_t cluster, const HighWaterMark& mark,
                    const fs::path& aside) {
   const fs::path data_dir = folder.data();
   const fs::path draft = folder.rebuilt_data();
@@ -170,13 +180,7 @@ void rebuild_store(Rebuild way, const Folder& folder, int member, const HighWate
     fs::create_directories(database_file(draft).parent_path());
     fs::create_directories(wal_folder(draft));
     fs::permissions(draft, fs::perms::owner_all);
-    if (way == Rebuild::kFromLog) {
-      copy_log(data_dir, mark, draft);
-    } else {
-      write_new_log(data_dir, member, mark, draft);
-    }
-    sync_path(draft / "member");
-    HighWater(draft).reset(mark);
+    HighWater(draft).reset(write_store(draft, data_dir, member, cluster, mark));
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot rebuild the job store: {}", error.what());
     fs::remove_all(draft);  // It may have filled the disk.

@@ -7,8 +7,8 @@
 #include "base/cluster_file.h"
 #include "base/error.h"
 #include "coordinator/common/folder.h"
+#include "coordinator/etcd/wal_record.h"
 #include "coordinator/gate/database.h"
-#include "coordinator/gate/wal_record.h"
 
 namespace ringcheck::coordinator {
 namespace {

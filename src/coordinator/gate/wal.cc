@@ -1,7 +1,5 @@
 #include "coordinator/gate/wal.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cstring>
 #include <fstream>
@@ -10,7 +8,7 @@
 
 #include "coordinator/common/folder.h"
 #include "coordinator/common/small_file.h"
-#include "coordinator/gate/wal_record.h"
+#include "coordinator/etcd/wal_record.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -40,20 +38,13 @@ class WalReader {
   }
 
   // A snapshot from the leader stands for entries that were never logged, once its index is committed.
-  std::optional<Position> last_snapshot() const {
-    std::optional<Position> last;
-    for (const Position& snapshot : snapshots_) {
-      if (snapshot.second <= commit_) last = std::max(last.value_or(snapshot), snapshot);
-    }
-    return last;
-  }
-
   WalReport report() const {
-    const auto [term, index] = std::max(last_entry_, last_snapshot().value_or(Position()));
-    return {{.cluster = index == 0 ? 0 : cluster_, .term = term, .index = index}, crc_};
+    Position last = last_entry_;
+    for (const Position& snapshot : snapshots_) {
+      if (snapshot.second <= commit_) last = std::max(last, snapshot);
+    }
+    return {{.cluster = last.second == 0 ? 0 : cluster_, .term = last.first, .index = last.second}, crc_};
   }
-
-  bool has_every_entry() const { return !has_skipped_ && report().disk.index == last_entry_.second; }
 
  private:
   void read_file(const fs::path& path, bool is_last) {
@@ -90,7 +81,6 @@ class WalReader {
     const auto [none, first, second, third] = data.number;
     if (!has_shape_of(type, data)) return false;
     if (type == kWalMetadata) return (cluster_ == 0 || cluster_ == second) && (cluster_ = second) != 0;
-    has_skipped_ |= type == kWalEntry && third > last_entry_.second + 1;
     if (type == kWalEntry) last_entry_ = {second, third};
     if (type == kWalState) commit_ = third;
     if (type == kWalSnapshot) snapshots_.emplace_back(second, first);
@@ -101,40 +91,21 @@ class WalReader {
   uint64_t cluster_ = 0;
   uint64_t commit_ = 0;
   Position last_entry_;
-  bool has_skipped_ = false;
   std::vector<Position> snapshots_;
 };
 
-// A log file's name is its number, a dash, and the index with which it begins.
-bool has_its_beginning(const WalReader& reader, const fs::path& first_file, const fs::path& data_dir) {
-  const auto snapshot = reader.last_snapshot();
-  if (!snapshot) return false;
-  const auto [term, index] = *snapshot;
-  const std::string name = first_file.filename();
-  std::error_code unreadable;
-  return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16) <= index &&
-         (index == 0 || fs::exists(snapshot_file(data_dir, term, index), unreadable));
-}
-
 }  // namespace
 
-WalReading read_wal(const fs::path& data_dir) {
+WalReport read_wal(const fs::path& data_dir) {
   try {
-    const std::vector<fs::path> files = wal_files(data_dir);
-    const WalReader reader(files);
-    if (files.empty()) return {};
-    return {reader.report(), {has_its_beginning(reader, files[0], data_dir), reader.has_every_entry()}};
+    return WalReader(wal_files(data_dir)).report();
   } catch (const std::system_error& error) {
     throw_if_exhausted(error.code().value());
     throw_if_forbidden(error.code().value(), wal_folder(data_dir));
-    return {.log = {{.damaged = true}}};
+    return {{.damaged = true}};
   } catch (const std::runtime_error&) {
-    return {.log = {{.damaged = true}}};
+    return {{.damaged = true}};
   }
-}
-
-fs::path snapshot_file(const fs::path& data_dir, uint64_t term, uint64_t index) {
-  return database_file(data_dir).replace_filename(fmt::format("{:016x}-{:016x}.snap", term, index));
 }
 
 }  // namespace ringcheck::coordinator

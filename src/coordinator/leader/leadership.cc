@@ -211,10 +211,10 @@ json Leadership::answer(const json& question) {
   }
   if (ask == "identify") {
     json found = json::array();
-    for (const auto& [name, id] : leading(
+    for (const auto& [name, id, former] : leading(
              [&] { return fleet_.scheduler->identify(question.at("workers").get<std::set<std::string>>()); }))
-      found.push_back(json::array({name, id}));
-    return {{"identities", found}, {"lineages", leading([&] { return fleet_.scheduler->lineages(); })}};
+      found.push_back(json::array({name, id, former}));
+    return {{"identities", found}};
   }
   const auto serial = [&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; };
   if (ask == "serial") return leading(serial);

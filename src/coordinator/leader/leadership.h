@@ -43,8 +43,8 @@ class Leadership {
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "states"}                          {STATE: how many workers are in it}
-  //   {"ask": "identify", "workers"}             {"identities": [[name, id]]} of those so named,
-  //                                              and {"lineages": [[id]]} as in scheduler/revoking.h
+  //   {"ask": "identify", "workers"}             {"identities": [[name, id, former]]}, by
+  //   scheduler/revoking.h
   //   {"ask": "serial"}                          {"serial": where the orders to drain stand now}
   //   {"ask": "drain", "workers", "draining",    {"unknown": names, "saved": whether the rest would outlast
   //    "serial"}                                 it}, or {} if an election or a contrary order came since

@@ -1,5 +1,7 @@
 // A request is {"first"}, which is answered with a Survey, or {"number", "id"}, which is answered with
-// whether that entry was saved again.
+// whether that entry was saved again. With "after", it asks instead for those between that and "number",
+// given that other disks name the entries in "named". If there are none, the answer is what this disk names
+// for the first of those places.
 #include "coordinator/store/gaps.h"
 
 #include <spdlog/spdlog.h>
@@ -9,6 +11,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/cluster_file.h"
+#include "coordinator/common/standing_json.h"
+#include "coordinator/store/remains.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -59,7 +63,33 @@ Gaps::Survey Gaps::survey(uint64_t first) const {
 
 nlohmann::json Gaps::answer(const nlohmann::json& request) const {
   if (request.contains("first")) return survey(request.at("first"));
+  if (request.contains("after"))
+    return salvage_between(request.at("after"), request.at("number"), request.at("named"));
   return salvage(request.at("number"), request.at("id")).has_value();
+}
+
+// Nothing names these entries, so they are found by the one before. A history forks only with a restore or a
+// cold round, after which ids jump ahead, so none that records one is taken. The entry `before` is lost
+// on every disk, so the log records a restore in any case.
+nlohmann::json Gaps::salvage_between(LogPosition after, uint64_t before, std::set<LogPosition> named) const {
+  if (after.length + 1 >= before) return false;
+  for (const std::filesystem::path& store : kept_.set_aside()) {
+    const Remains remains(store, false, named);
+    named.insert(remains.named().lower_bound({after.length + 1}),
+                 remains.named().lower_bound({after.length + 2}));
+    LogPosition last = after;
+    for (const auto& [number, entry] : remains.entries()) {
+      if (number == last.length + 1 && number < before && entry.previous == last.last_id && !entry.is_restore)
+        last = {number, entry.id};
+    }
+    if (last == after) continue;
+    remains.visit_all([&](const KeyValue& pair) {
+      if (pair.key > entry_key(after.length) && pair.key <= entry_key(last.length))
+        replicas_.save_again(pair, kGapReadTimeout);
+    });
+    return true;
+  }
+  return named;
 }
 
 std::optional<std::string> Gaps::salvage(uint64_t number, uint64_t id) const {
@@ -68,9 +98,11 @@ std::optional<std::string> Gaps::salvage(uint64_t number, uint64_t id) const {
   std::ranges::move(replicas_.own_loose_values(kGapReadTimeout), std::back_inserter(copies));
   std::erase_if(copies, [&](const std::string& copy) { return !is_entry(copy, id); });
   if (copies.empty()) {
-    kept_.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) {
+    const auto take = [&](const KeyValue& stored) {
       if (copies.empty() && is_entry(stored.value, id)) copies.push_back(stored.value);
-    });
+    };
+    kept_.visit_database(std::string(kEntryPrefix), take);
+    visit_values(kept_.replaced(), {kEntryPrefix}, take);
   }
   if (copies.empty()) return std::nullopt;
   replicas_.save_again({key, copies[0]}, kGapReadTimeout);
@@ -103,10 +135,23 @@ bool Gaps::narrow(const JobLog& log) const {
   if (ids.empty()) return false;
   const auto [number, id] = *ids.begin();
   bool all_looked = surveys.size() == kCoordinatorCount;
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    const auto saved = call_(member, {{"number", number}, {"id", id}}, kSalvageTimeout);
-    if (saved && saved->get<bool>()) return true;
-    all_looked = all_looked && saved;
+  // An entry that is sound somewhere names the one before it, which is better than any found from the front.
+  nlohmann::json request = {{"number", number}, {"id", id}};
+  std::set<LogPosition> named;
+  const auto any_saves = [&] {
+    for (int member = 0; member < kCoordinatorCount; ++member) {
+      const auto answer = call_(member, request, kSalvageTimeout);
+      if (answer && *answer == true) return true;
+      if (answer && answer->is_array()) named.merge(answer->get<std::set<LogPosition>>());
+      all_looked = all_looked && answer;
+    }
+    return false;
+  };
+  if (any_saves()) return true;
+  request["after"] = end;
+  while (all_looked && request["named"] != nlohmann::json(named)) {
+    request["named"] = named;
+    if (any_saves()) return true;
   }
   if (all_looked) give_up(number, id, number == first ? end.last_id : id_in_want_of_one(number - 1));
   return all_looked;

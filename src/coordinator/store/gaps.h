@@ -42,6 +42,7 @@ class Gaps {
   struct Survey;
 
   Survey survey(uint64_t first) const;
+  nlohmann::json salvage_between(LogPosition after, uint64_t before, std::set<LogPosition> named) const;
   void give_up(uint64_t number, uint64_t id, uint64_t previous) const;
 
   const Replicas& replicas_;

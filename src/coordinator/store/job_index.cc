@@ -119,8 +119,10 @@ void JobIndex::end(SavedResult ending) {
   } else if (!ending.searched_by.empty()) {
     std::vector<const WorkerIdentity*> workers;
     workers.reserve(ending.searched_by.size());
-    for (WorkerIdentity& worker : std::exchange(ending.searched_by, {}))
-      workers.push_back(&*known_workers_.insert(std::move(worker)).first);
+    for (const WorkerIdentity& worker : std::exchange(ending.searched_by, {})) {
+      workers.push_back(&*known_workers_.insert(worker).first);
+      if (worker.former.size() > workers.back()->former.size()) workers.back()->former = worker.former;
+    }
     memory_bytes_ += workers.size() * sizeof(void*);
     job.searched_by = std::make_shared<const std::vector<const WorkerIdentity*>>(std::move(workers));
   }

@@ -38,9 +38,6 @@ constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
 constexpr Duration kLossShownFor = 72h;
 
-// In entries. One that lies further from the last sound one is taken to have a damaged key.
-constexpr uint64_t kLongestGap = 10'000;
-
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
   std::optional<std::string> bytes = encode_entry(entry);
   if (!bytes)
@@ -79,6 +76,7 @@ void JobLog::follow(const std::stop_token& stop) {
     const uint64_t serving = syncs_wanted_;
     lock.unlock();
     const auto began = Clock::now();
+    const uint64_t length_before = length_;
     try {
       count_upgraded();
       if (!asked && !failing_ && began - synced_at_.load() < kHeartbeatInterval &&
@@ -87,6 +85,7 @@ void JobLog::follow(const std::stop_token& stop) {
       }
       catch_up(kTries.at(timeouts % kTries.size()));
       record_restore();
+      checking_ = replicas_.keeps_a_replaced_database();
       timeouts = 0;
       failing_ = false;
       troubles_.clear(kLogUnreadable);
@@ -107,7 +106,8 @@ void JobLog::follow(const std::stop_token& stop) {
       if (Clock::now() - began >= kTries[0]) ++timeouts;
       failing_ = true;
       outlook_.sync_failed();
-      rest(stop, 10ms);
+      // Each try is two trips through Raft, which would take the cores from the search for the lost entry.
+      rest(stop, is_stuck() && length_ == length_before ? 200ms : 10ms);
     }
   }
 }

@@ -46,6 +46,9 @@ inline constexpr const char* kRosterKey = "roster";
 std::string note_key(JobId job);
 std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
 
+// In entries. One that lies further from the last sound one is taken to have a damaged key.
+inline constexpr uint64_t kLongestGap = 10'000;
+
 // The change would stop the older coordinators, and must wait until they are upgraded.
 struct Upgrading : Refusal {
   Upgrading()
@@ -123,6 +126,10 @@ class JobLog {
   bool ready() const;
   bool synced_within(Duration time) const { return Clock::now() - synced_at_.load() < time; }
 
+  // Whether the last sync read from a peer's database that the scrubber had not yet checked. Read it after
+  // ready().
+  bool checking() const { return checking_; }
+
   // What counts against the quota: the database, or kRecordWeight times the index if that is more. So memory
   // is bounded too, however well the entries compress.
   uint64_t used_bytes() const { return used_bytes(database_bytes_); }
@@ -161,7 +168,7 @@ class JobLog {
   mutable std::shared_mutex index_mutex_;
   JobIndex index_;
   std::deque<uint64_t> ids_ = {0};
-  Release release_ = kOldestPeer;  // The newest of any entry.
+  Release release_ = kUnnamedRelease;  // The newest of any entry.
   Bookmark bookmark_;
   std::set<uint64_t> lost_;  // The entries that are only markers, and that no restore has given up yet.
   std::map<uint64_t, int64_t> given_up_at_ms_;  // The others.
@@ -176,6 +183,7 @@ class JobLog {
   std::atomic<Clock::time_point> synced_at_{};
   std::atomic<bool> failing_ = false;
   std::atomic<bool> caught_up_ = false;
+  std::atomic<bool> checking_ = true;
 
   int tries_to_read_ahead_ = 3;  // Only the follower uses it.
   Clock::time_point space_checked_at_;

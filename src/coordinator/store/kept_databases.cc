@@ -8,11 +8,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <optional>
 
 #include "base/durable_file.h"
 #include "coordinator/common/small_file.h"
+#include "coordinator/etcd/wal_salvage.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -37,30 +37,24 @@ std::optional<uint64_t> take_field(std::string_view& bytes, char tag) {
 }
 
 // The fields are the key and the value, and in a database two revisions and a version between them.
-std::optional<KeyValue> message_at(std::string_view bytes) {
+std::optional<FoundValue> message_at(std::string_view bytes) {
   const std::optional<uint64_t> key_bytes = take_field(bytes, 0x0a);
   if (!key_bytes || *key_bytes > bytes.size()) return std::nullopt;
   const std::string_view key = bytes.substr(0, *key_bytes);
   bytes.remove_prefix(key.size());
-  const bool is_stored = take_field(bytes, 0x10) && take_field(bytes, 0x18) && take_field(bytes, 0x20);
+  const uint64_t revision = take_field(bytes, 0x10) ? take_field(bytes, 0x18).value_or(0) : 0;
+  const bool is_stored = revision != 0 && take_field(bytes, 0x20);
   const std::optional<uint64_t> value_bytes = take_field(bytes, is_stored ? 0x2a : 0x12);
   if (!value_bytes || *value_bytes > bytes.size()) return std::nullopt;
-  return KeyValue{std::string(key), std::string(bytes.substr(0, *value_bytes))};
+  return FoundValue{{std::string(key), std::string(bytes.substr(0, *value_bytes))}, is_stored ? revision : 0};
 }
 
-void visit_values(const KeptDatabases::Paths& files, const std::string& prefix,
-                  const std::function<void(const KeyValue&)>& visit) {
-  std::string buffer;
+// Blocks overlap by more than a message. A sector that cannot be read stays blank.
+void visit_blocks(const KeptDatabases::Paths& files, const std::function<void(std::string_view)>& visit) {
   for (const fs::path& path : files) {
-    const uint64_t file_bytes = fs::file_size(path);
-    // Blocks overlap by more than a message.
-    for (uint64_t start = 0; start < file_bytes; start += kBlockBytes) {
-      buffer.resize(kBlockBytes + kMostMessageBytes);
-      std::ifstream file(path, std::ios::binary);
-      if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
-      file.seekg(static_cast<std::streamoff>(start)).read(buffer.data(), std::ssize(buffer));
-      visit_values_in(std::string_view(buffer.data(), file.gcount()), prefix, visit, kBlockBytes);
-    }
+    const uint64_t file_bytes = written_bytes(path);
+    for (uint64_t start = 0; start < file_bytes; start += kBlockBytes)
+      visit(read_past_damage(path, start, std::min(kBlockBytes + kMostMessageBytes, file_bytes - start)));
   }
 }
 
@@ -69,7 +63,7 @@ bool is_readable(const fs::path& path) { return access(path.c_str(), R_OK) == 0;
 std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::Paths& files,
                                                           const std::string& prefix) {
   std::map<std::string, std::vector<std::string>> found;
-  visit_values(files, prefix, [&](const KeyValue& pair) {
+  visit_values(files, {prefix}, [&](const KeyValue& pair) {
     if (std::ranges::count(found[pair.key], pair.value) == 0) found[pair.key].push_back(pair.value);
   });
   return found;
@@ -77,14 +71,35 @@ std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::P
 
 }  // namespace
 
-void visit_values_in(std::string_view bytes, const std::string& prefix,
-                     const std::function<void(const KeyValue&)>& visit, size_t most_bytes) {
+void visit_values_in(std::string_view bytes, std::string_view prefix, const ValueVisitor& visit,
+                     size_t most_bytes) {
   constexpr size_t kBeforeKey = 2;  // Its tag and its length.
   for (size_t at = bytes.find(prefix, kBeforeKey);
        at != std::string_view::npos && at - kBeforeKey < most_bytes; at = bytes.find(prefix, at + 1)) {
-    const std::optional<KeyValue> pair = message_at(bytes.substr(at - kBeforeKey));
+    const std::optional<FoundValue> pair = message_at(bytes.substr(at - kBeforeKey));
     if (pair && pair->key.starts_with(prefix)) visit(*pair);
   }
+}
+
+void visit_values(const KeptDatabases::Paths& files, std::initializer_list<std::string_view> prefixes,
+                  const ValueVisitor& visit) {
+  visit_blocks(files, [&](std::string_view block) {
+    for (const std::string_view prefix : prefixes) visit_values_in(block, prefix, visit, kBlockBytes);
+  });
+}
+
+void visit_matches(const KeptDatabases::Paths& files, const std::string& text,
+                   const std::function<void(std::string_view)>& visit) {
+  visit_blocks(files, [&](std::string_view block) {
+    for (size_t at = block.find(text); at < kBlockBytes; at = block.find(text, at + 1))
+      visit(block.substr(at));
+  });
+}
+
+KeptDatabases::Paths store_files(const fs::path& data_dir) {
+  KeptDatabases::Paths files = wal_files(data_dir);
+  if (fs::exists(database_file(data_dir))) files.insert(files.begin(), database_file(data_dir));
+  return files;
 }
 
 KeptDatabases::Paths KeptDatabases::names() const {
@@ -103,6 +118,14 @@ KeptDatabases::Paths KeptDatabases::replaced() const {
   Paths paths = names();
   std::erase_if(paths, [&](const fs::path& name) { return is_present(name); });
   return paths;
+}
+
+bool KeptDatabases::has_replaced() const {
+  try {
+    return !replaced().empty();
+  } catch (const std::system_error&) {
+    return true;  // The scrubber shows the cause.
+  }
 }
 
 void KeptDatabases::keep() const {
@@ -134,16 +157,21 @@ std::map<std::string, std::vector<std::string>> KeptDatabases::salvage(const std
 }
 
 // A store may have been set aside because its files cannot be read.
-KeptDatabases::Paths KeptDatabases::old_files() const {
-  Paths files = replaced();
-  if (files.empty()) return files;
+KeptDatabases::Paths KeptDatabases::set_aside() const {
   std::error_code missing;
   Paths stores(fs::directory_iterator(given_up_, missing), fs::directory_iterator{});
   stores.push_back(damaged_);
-  for (const fs::path& store : stores) {
-    if (!is_readable(wal_folder(store)) || !fs::is_directory(wal_folder(store))) continue;
-    std::ranges::copy_if(wal_files(store), std::back_inserter(files), is_readable);
-  }
+  std::erase_if(stores, [](const fs::path& store) {
+    return !is_readable(wal_folder(store)) || !fs::is_directory(wal_folder(store)) ||
+           !std::ranges::all_of(wal_files(store), is_readable);
+  });
+  return stores;
+}
+
+KeptDatabases::Paths KeptDatabases::old_files() const {
+  Paths files = replaced();
+  if (files.empty()) return files;
+  for (const fs::path& store : set_aside()) std::ranges::copy(wal_files(store), std::back_inserter(files));
   return files;
 }
 
@@ -155,12 +183,7 @@ std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) co
 
 void KeptDatabases::visit_database(const std::string& prefix,
                                    const std::function<void(const KeyValue&)>& visit) const {
-  if (fs::exists(database_)) visit_values({database_}, prefix, visit);
-}
-
-void KeptDatabases::visit_log(const std::string& prefix,
-                              const std::function<void(const KeyValue&)>& visit) const {
-  visit_values(wal_files(data_), prefix, visit);
+  if (fs::exists(database_)) visit_values({database_}, {prefix}, visit);
 }
 
 }  // namespace ringcheck::coordinator

@@ -19,9 +19,24 @@
 
 namespace ringcheck::coordinator {
 
+struct FoundValue : KeyValue {
+  uint64_t revision = 0;  // In a database: when it was written. 0 in a log, where the write may have failed.
+};
+using ValueVisitor = std::function<void(const FoundValue&)>;
+
 // Shows each value in `bytes` whose key begins with `prefix`, within the first `most_bytes`.
-void visit_values_in(std::string_view bytes, const std::string& prefix,
-                     const std::function<void(const KeyValue&)>& visit, size_t most_bytes = SIZE_MAX);
+void visit_values_in(std::string_view bytes, std::string_view prefix, const ValueVisitor& visit,
+                     size_t most_bytes = SIZE_MAX);
+// The same for each of the prefixes, in one reading of the files.
+void visit_values(const std::vector<std::filesystem::path>& files,
+                  std::initializer_list<std::string_view> prefixes, const ValueVisitor& visit);
+
+// Shows the bytes from each place at which `text` is found in the files, up to the size of a value.
+void visit_matches(const std::vector<std::filesystem::path>& files, const std::string& text,
+                   const std::function<void(std::string_view)>& visit);
+
+// The database in a data folder, if it has one, and then the log's.
+std::vector<std::filesystem::path> store_files(const std::filesystem::path& data_dir);
 
 class KeptDatabases {
  public:
@@ -43,6 +58,9 @@ class KeptDatabases {
   // Oldest first.
   Paths replaced() const;
 
+  // Whether there may be any. It throws nothing.
+  bool has_replaced() const;
+
   // Every distinct value that those hold, sound or not, under each key that begins with `prefix`. Reads them
   // whole. While there are any, the logs of the stores that were set aside count too, since a database may
   // lack the last writes.
@@ -55,8 +73,10 @@ class KeptDatabases {
   // Shows such values from the present database.
   void visit_database(const std::string& prefix, const std::function<void(const KeyValue&)>& visit) const;
 
-  // Shows the ones in etcd's own log.
-  void visit_log(const std::string& prefix, const std::function<void(const KeyValue&)>& visit) const;
+  const std::filesystem::path& data() const { return data_; }
+
+  // The data folders that were set aside, and whose files can be read.
+  Paths set_aside() const;
 
  private:
   Paths old_files() const;

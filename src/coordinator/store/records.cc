@@ -15,7 +15,7 @@
 #include "search/outcome.h"
 
 namespace ringcheck {
-RINGCHECK_RECORD(WorkerIdentity, name, id)
+RINGCHECK_RECORD(WorkerIdentity, name, id, former)
 RINGCHECK_RECORD(TimeLimits, max_ms, finish_by_ms, first_trace, shortest_trace)
 RINGCHECK_RECORD(Rung, ladder, parameter, size, asked)
 }  // namespace ringcheck
@@ -24,7 +24,7 @@ namespace ringcheck::coordinator {
 
 RINGCHECK_RECORD(Submission, job, user, key, file, text, text_bytes, defines, params, tags, max_states,
                  max_depth, workers, exhaustive, reuse, identity, submitted_ms, night, assumptions,
-                 weakenings, weakens, meaning, build, time, rung, states_usual_depth)
+                 weakenings, weakens, meaning, build, time, rung, states_usual_depth, no_induction)
 RINGCHECK_RECORD(SavedResult, job, verdict, states, result, trace, build, reused_from, finished_ms, weakened,
                  cut_short, other_text, weakenings, searched_by, attempt, elapsed_ms, not_reached)
 RINGCHECK_RECORD(WorkerRevocation, name, ids, undo, at_ms)
@@ -50,7 +50,7 @@ RINGCHECK_RECORD(EntryTail, format, id, lost, previous, release)
 
 namespace {
 
-constexpr int kFormatOfOldestPeer = 2;
+constexpr int kFormatOfUnnamedRelease = 2;
 constexpr int kNewestFormat = 3;
 constexpr std::string_view kEntryStart = R"({"change":)";
 
@@ -111,10 +111,11 @@ std::vector<std::string> blobs_named_by(const Change& change) {
 }
 
 std::optional<std::string> encode_entry(const LogEntry& entry) {
-  nlohmann::json tail = {{"format", entry.release == kOldestPeer ? kFormatOfOldestPeer : kNewestFormat},
-                         {"id", entry.id},
-                         {"previous", entry.previous},
-                         {"release", entry.release}};
+  nlohmann::json tail = {
+      {"format", entry.release == kUnnamedRelease ? kFormatOfUnnamedRelease : kNewestFormat},
+      {"id", entry.id},
+      {"previous", entry.previous},
+      {"release", entry.release}};
   if (entry.lost) tail["lost"] = true;
   RecordWriter writer{std::string(kEntryStart)};
   writer.write(entry.change);
@@ -148,7 +149,7 @@ LogEntry decode_entry(const std::string& bytes) {
     die(fmt::format("the job log is in format {}, and this program reads up to format {}", tail.format,
                     kNewestFormat));
   }
-  Release release = kOldestPeer;
+  Release release = kUnnamedRelease;
   if (tail.release.size() == release.size()) std::ranges::copy(tail.release, release.begin());
   if (release > own_release()) {
     die(fmt::format("the job log is in use by ringcheck {}, and this is {}; upgrade this coordinator",

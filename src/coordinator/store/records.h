@@ -55,6 +55,7 @@ struct Submission {
   bool states_usual_depth = false;  // Without this, a `max_depth` of kUsualMaxDepth was not stated.
   uint32_t workers = 0;
   bool exhaustive = false;
+  bool no_induction = false;
   bool reuse = true;
   std::string identity;  // A hash of its files, defines, limits and `exhaustive`.
   std::string meaning;   // The same without comments and spacing. Empty before 0.3.0.
@@ -180,7 +181,7 @@ struct Change {
   }
   bool empty() const { return is_routine() && tenures.empty() && restores.empty(); }
 
-  // A coordinator of kOldestPeer skips the lists and fields that it does not know. This says whether it would
+  // An older coordinator skips the lists and fields that it does not know. This says whether it would
   // then do wrong, and so must stop at this entry. It would end a job that only a later release understands,
   // report on a night without its records, or show a `safe` that is void.
   bool stops_older_releases() const {
@@ -195,8 +196,8 @@ struct LogEntry {
   uint64_t id = 0;        // Random.
   uint64_t previous = 0;  // The id of the entry before it.
   Change change;
-  Release release = kOldestPeer;  // An older program stops at this entry.
-  bool lost = false;              // It only marks the place of an entry that no disk has (gaps.h).
+  Release release = kUnnamedRelease;  // An older program stops at this entry.
+  bool lost = false;                  // It only marks the place of an entry that no disk has (gaps.h).
 };
 
 // Nothing, if it is too large to be saved, or to be read back in good time.

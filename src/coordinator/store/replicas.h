@@ -96,6 +96,7 @@ class Replicas {
   void save_marker(const KeyValue& pair, Duration timeout) const { etcd_.commit({.puts = {pair}}, timeout); }
 
   HighWaterMark mark() const { return high_water_.mark(); }
+  bool keeps_a_replaced_database() const { return links_.keeps_a_replaced_database(); }
 
  private:
   using PeerReading = std::future<std::optional<LogReading>>;

@@ -65,10 +65,9 @@ Duration Scrubber::step() {
   const auto began = Clock::now();
   try {
     const KeptDatabases::Paths replaced = kept_.replaced();
-    checking_ = !replaced.empty();
     if (!log_.ready()) {
-      if (!replaced.empty() && !log_.is_stuck()) return 50ms;  // Being shown as ready waits for the check.
-      if (log_.is_stuck() && gaps_.narrow(log_)) return 50ms;
+      // It may be getting a new database, and being shown as ready waits for the check of that.
+      if (!log_.is_stuck() || gaps_.narrow(log_)) return 50ms;
     } else if (replaced.empty()) {
       go_on_slowly();
     } else {

@@ -6,7 +6,6 @@
 // last sound copy of anything. It also closes a gap at which the job log is stuck (gaps.h).
 #pragma once
 
-#include <atomic>
 #include <optional>
 #include <thread>
 #include <unordered_set>
@@ -27,9 +26,6 @@ class Scrubber {
 
   // One step of its work, for a caller that does not start() it. Gives the time to rest before the next.
   Duration step();
-
-  // Whether this member may hold a database from a peer that it has not read to its end. Thread-safe.
-  bool checking() const { return checking_; }
 
  private:
   // One reading of the whole log.
@@ -57,7 +53,6 @@ class Scrubber {
   Turn hurried_;
   uint64_t hurried_until_ = 0;
   KeptDatabases::Paths hurried_for_;
-  std::atomic<bool> checking_ = true;
   std::jthread thread_;
 };
 

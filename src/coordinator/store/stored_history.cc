@@ -15,25 +15,21 @@ struct FoundEntry {
   bool is_routine = false;
 };
 
-using Visitor = std::function<void(const KeyValue&)>;
+}  // namespace
 
-History history_of(const KeptDatabases& files, const std::function<void(const Visitor&)>& visit_log,
-                   LogPosition vouched) {
+History read_history(const KeptDatabases& files, LogPosition vouched) {
   History history{.end = vouched};
   std::map<LogPosition, FoundEntry> found;
   std::map<LogPosition, LogPosition> applied_after;
-  const auto note = [&](const KeyValue& stored, bool is_applied) {
+  visit_values(store_files(files.data()), {kEntryPrefix}, [&](const FoundValue& stored) {
     const uint64_t number = std::strtoull(stored.key.c_str() + kEntryPrefix.size(), nullptr, 10);
     const std::optional<EntryHead> head = head_of_entry(stored.value);
     if (!head || number == 0) return;
     const LogPosition place{number, head->id};
-    if (!is_applied && !found.contains(place)) history.only_logged[place] = head->previous;
     found[place] = {head->previous, head->expanded_bytes <= kLargestRoutineBytes &&
                                         decode_entry(stored.value).change.is_routine()};
-    if (is_applied) applied_after[{number - 1, head->previous}] = place;
-  };
-  files.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) { note(stored, true); });
-  visit_log([&](const KeyValue& stored) { note(stored, false); });
+    if (stored.revision != 0) applied_after[{number - 1, head->previous}] = place;
+  });
 
   while (applied_after.contains(history.end)) history.end = applied_after.at(history.end);
   LogPosition place = history.end;
@@ -41,7 +37,6 @@ History history_of(const KeptDatabases& files, const std::function<void(const Vi
     history.entries.insert(place);
     if (!found.at(place).is_routine) history.saved = std::max(history.saved, place);
   }
-  history.gap = place;
   history.entries.insert(place);
   history.saved = std::max(history.saved, place);
   // Past the end, and before a damaged entry, nothing tells which write won its place. Nobody asks for one
@@ -53,18 +48,6 @@ History history_of(const KeptDatabases& files, const std::function<void(const Vi
     history.unsettled.push_back(other);
   }
   return history;
-}
-
-}  // namespace
-
-History read_history(const KeptDatabases& files, LogPosition vouched) {
-  return history_of(
-      files, [&](const Visitor& visit) { files.visit_log(std::string(kEntryPrefix), visit); }, vouched);
-}
-
-History read_history_with(const KeptDatabases& files, std::string_view writes) {
-  return history_of(
-      files, [&](const Visitor& visit) { visit_values_in(writes, std::string(kEntryPrefix), visit); }, {});
 }
 
 bool lacks_entry(const EtcdClient& etcd, LogPosition entry) {

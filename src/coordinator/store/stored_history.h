@@ -10,9 +10,6 @@ namespace ringcheck::coordinator {
 // Reads all the files of a stopped etcd. `vouched` is its high-water mark. Throws std::system_error.
 History read_history(const KeptDatabases& files, LogPosition vouched);
 
-// The same for its database alone, followed by these requests in place of its log.
-History read_history_with(const KeptDatabases& files, std::string_view writes);
-
 // Whether a running etcd has no entry in that place, or another. Throws EtcdError.
 bool lacks_entry(const EtcdClient& etcd, LogPosition entry);
 

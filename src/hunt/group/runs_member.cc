@@ -39,6 +39,8 @@ void RunsMember::assign(const Assignment& assignment) {
   if (assignment.term <= assignment_.term) return;
   if (assignment.leader != assignment_.leader) asks_at_us_ = 0;
   assignment_ = assignment;
+  if (const auto closed = wire::decode<Tally>(std::string(assignment.walk.begin(), assignment.walk.end())))
+    seeds_.take(*closed);
   seeds_.keep_only(assignment.members);
   most_members_ = std::max<uint32_t>(most_members_, assignment.members.size());
 }
@@ -150,7 +152,7 @@ bool RunsMember::work() {
   return true;
 }
 
-// Members come and go as they do in a proof by stretches, and a closed seed counts as a level.
+// Members come and go without a stop, and a closed seed counts as a level.
 MemberStatus RunsMember::status() const {
   const Tally& closed = seeds_.closed();
   MemberStatus status;
@@ -159,7 +161,7 @@ MemberStatus RunsMember::status() const {
                  : assignment_.term == 0 ? MemberPhase::kForming
                                          : MemberPhase::kSearching;
   status.term = assignment_.term;
-  status.by = SearchBy::kStretches;
+  status.by = SearchBy::kRuns;
   status.level = status.closed_levels = closed.end;
   status.width = 1;
   status.runs = closed.runs;
@@ -169,6 +171,10 @@ MemberStatus RunsMember::status() const {
                                   status.ahead_s / kLeastSecondsOfAMember,
                                   static_cast<double>(closed.work) / kWorkOfASecond * kMembersOfASecond));
   status.released = assignment_.leaving;
+  if (leads()) {
+    const std::string bytes = wire::encode(closed);
+    status.walk.assign(bytes.begin(), bytes.end());
+  }
   return status;
 }
 

@@ -2,7 +2,8 @@
 //
 // A member asks the leader for a seed, and sends its tally with the next request. It repeats a request until
 // it has a seed, so links may lose or repeat anything. Each message also tells which seeds are closed, from
-// which a new leader goes on. The leader runs the lowest failing seed itself, and shrinks its path.
+// which a new leader goes on, and so does MemberStatus::walk, for a group in which nobody has stayed. The
+// leader runs the lowest failing seed itself, and shrinks its path.
 #pragma once
 
 #include <deque>
@@ -27,7 +28,6 @@ class RunsMember final : public SearchMember {
   ActivityTimes time_spent() const override { return time_.spent(); }
   const std::string& failed_own_check() const override { return failed_own_check_; }
   MemberStatus status() const override;
-  std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }
   const std::optional<SearchOutcome>& outcome() const override { return outcome_; }
 
  private:

@@ -13,16 +13,26 @@ namespace {
 constexpr size_t kPairsAdded = 400;
 constexpr size_t kPairsRead = 10;
 
+// So that an attempt fits in the usual worker, with as much again in ceilings.
+constexpr size_t kMostHullBytes = 300 << 20;
+constexpr size_t kBytesOfAFeature = 80;
+
 size_t pairs_of(const Shape& shape) { return shape.features.size() * shape.features.size(); }
 
 }  // namespace
+
+bool Candidate::add_to(Hull& hull, Hull::Point point) {
+  hull_bytes_ += hull.is_empty() ? point.size() * (sizeof(int32_t) * point.size() + kBytesOfAFeature) : 0;
+  if (hull_bytes_ > kMostHullBytes) throw Unproved(Obstacle::kEffort, "induction needs too many facts");
+  return hull.add(point);
+}
 
 bool Candidate::add_sample(const Control& control, Runner& runner, walking::Dice& dice) {
   effort_.spend(pairs_of(templates_.state) / kPairsAdded);
   Hulls& hulls = hulls_of(control);
   state_.clear();
   for (const Term feature : state_terms()) state_.push_back(runner.value(feature));
-  bool is_news = hulls.state.add(state_);
+  bool is_news = add_to(hulls.state, state_);
   for (uint32_t view = 0; view < system_.views.size(); ++view) {
     const Records& records = runner.records(view);
     const auto numbers = std::views::iota(size_t{0}, records.size());
@@ -55,7 +65,7 @@ bool Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, R
     point_.assign(state_.begin(), state_.begin() + shape.first_own);
     for (const Term feature : shape.features | std::views::drop(shape.first_own))
       point_.push_back(runner.value(feature));
-    is_news = hulls.views[view][index].add(point_) || is_news;
+    is_news = add_to(hulls.views[view][index], point_) || is_news;
   }
   return is_news;
 }
@@ -112,7 +122,7 @@ void Candidate::for_each_hull(const std::function<void(const Control&, const Sha
 void Candidate::widen(const Control& control, const Shape& shape, Hull& hull,
                       std::span<const int64_t> point) {
   std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), shape.number}];
-  hull.add(point);
+  add_to(hull, point);
   if (hull.lift_ceilings(ceilings)) ++drops_[phase_of(control)];
   hull.rise_to(ceilings);
 }

@@ -55,6 +55,7 @@ class Candidate {
     uint64_t drops = 0;  // Those of its phase that it has caught up with.
   };
 
+  bool add_to(Hull& hull, Hull::Point point);  // As Hull::add().
   void for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit);
   void widen(const Control& control, const Shape& shape, Hull& hull, std::span<const int64_t> point);
   bool is_shared(uint32_t view) const { return templates_.is_shared[view]; }
@@ -73,6 +74,7 @@ class Candidate {
   Control first_ = Control(templates_.splits.size());
   std::map<std::pair<Control, uint32_t>, std::vector<int32_t>> ceilings_;  // By phase and shape.
   std::map<Control, uint64_t> drops_;                                      // By phase.
+  size_t hull_bytes_ = 0;
   std::vector<int64_t> state_;
   std::vector<int64_t> point_;
 };

@@ -39,7 +39,9 @@ Tracking tracking_for(const OperandHabit& habit, int64_t scale) {
   if (habit.steps.low < 0)
     return habit.values.low >= 0 && habit.values.high <= scale ? Tracking{Tracking::kTotal, habit.values.high}
                                                                : Tracking{};
-  if (habit.steps.varies()) return {Tracking::kHighest, habit.steps.low > 0 && habit.firsts.low > 0 ? 1 : 0};
+  if (habit.steps.varies())
+    return {Tracking::kHighest, habit.steps.low > 0 && habit.firsts.low > 0 ? 1 : 0,
+            habit.firsts.high > 2 * scale};
   return habit.firsts.varies() && habit.steps.low > 0 ? Tracking{Tracking::kBase, habit.steps.low}
                                                       : Tracking{};
 }
@@ -65,6 +67,7 @@ Habits habits_of(const System& system, const RunPlan& plan, uint64_t moves, Effo
     const uint32_t count = hints.operands[index].count;
     Tracking tracking = habits.is_rare[count] ? Tracking{} : tracking_for(operands[index], plan.scale);
     if (tracking.kind == Tracking::kBase && std::exchange(has_base[count], 1) != 0) tracking = {};
+    tracking.has_start = tracking.has_start && std::exchange(has_base[count], 1) == 0;
     habits.trackings.push_back(tracking);
   }
   return habits;

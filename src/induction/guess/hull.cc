@@ -148,7 +148,8 @@ bool Hull::lift_ceilings(std::vector<int32_t>& ceilings) const {
     // Thresholds come in runs, around each size.
     auto last = std::ranges::lower_bound(*thresholds_, std::max<int64_t>(old[pair], kSmallBound + 1));
     while (last + 1 < thresholds_->end() && last[1] == last[0] + 1) ++last;
-    if (shape_->is_lean && old[pair] > kSmallBound && ceilings[pair] > *last) ceilings[pair] = INT32_MAX;
+    if (shape_->is_lean && old[pair] > kSmallBound && ceilings[pair] > std::max(*last, shape_->lap + 1))
+      ceilings[pair] = INT32_MAX;
     has_dropped |= ceilings[pair] > thresholds_->back();
   }
   return has_dropped;
@@ -261,7 +262,8 @@ Formula Hull::facts(const Hull* state) const {
 }
 
 void Hull::add_equations(const Hull* state, std::vector<Formula>& facts) const {
-  for (uint32_t last = 1; last < origin_.size(); ++last) {
+  // That a queue has an entry may say more of the state, but a ring always has its slots.
+  for (uint32_t last = shape_->slots != 0 ? shape_->first_own : 1; last < origin_.size(); ++last) {
     const Equation equation = equation_of(last);
     if (last < shape_->first_own && state->equation_of(last) == equation) continue;
     Term sum;

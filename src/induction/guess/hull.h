@@ -25,6 +25,7 @@ struct Shape {
   // It does without the bounds that mostly hold by chance: those of a sum or a small value by the length, and
   // a large one that z3 takes far past all runs.
   bool is_lean = false;
+  int64_t lap = 0;           // Of the largest ring. No bound within it is taken to hold by chance.
   size_t length = SIZE_MAX;  // The feature that is the length. It has only small bounds.
   // By feature. Two are compared only if they are of one family, or if one of them is 0 or the length.
   std::vector<size_t> families;

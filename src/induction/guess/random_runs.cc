@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "induction/check/obligations.h"
+#include "induction/guess/templates.h"
 
 namespace ringcheck::induction {
 namespace {
@@ -167,6 +168,7 @@ class RandomRuns::Walk {
     if (order_.size() == kMostControls)
       throw Unproved(Obstacle::kEffort, "induction meets too many control states");
     order_.push_back(&met);
+    effort_.foresee(order_.size(), system_.moves.size(), features_);
     Substitution constants;
     for (const StateVariable& variable : system_.variables) {
       if (variable.is_control) constants.bind(variable.symbol, runner_.value(variable.symbol));
@@ -188,6 +190,7 @@ class RandomRuns::Walk {
   const System& system_;
   RunPlan plan_;
   Effort& effort_;
+  const size_t features_ = count_features(system_);
   Sample sample_;
   walking::Dice dice_{1};
   Runner runner_;

@@ -1,5 +1,6 @@
 #include "induction/guess/templates.h"
 
+#include <map>
 #include <numeric>
 #include <ranges>
 #include <set>
@@ -66,6 +67,43 @@ std::vector<Term> tested_remainders(const System& system) {
   return remainders;
 }
 
+// The quotients of a thread's variable that guards compare with another, as of a count that came with a tag.
+std::vector<Term> compared_quotients(const System& system) {
+  std::vector<Term> quotients;
+  for_each_guard_node(system, [&](const TermNode* node) {
+    if (node->kind != TermNode::kSum || node->parts.size() != 2) return;
+    const auto is_own = [&](const TermNode::Part& part) { return is_of_threads(system, part.node); };
+    for (const auto& [part, factor] : node->parts) {
+      if (part->kind == TermNode::kDiv && is_own(part->parts[0]) && std::ranges::any_of(node->parts, is_own))
+        add_once(quotients, Term(part));
+    }
+  });
+  return quotients;
+}
+
+Term lap_parity(Term cursor, int64_t slots) { return mod(div(cursor, slots), 2); }
+
+// The sizes of the rings that get a constant which differs from move to move, as a phase bit does.
+std::set<int64_t> sizes_with_phases(const System& system) {
+  std::map<std::pair<uint32_t, size_t>, std::set<int64_t>> constants;
+  bool has_phase = false;
+  for (const Move& move : system.moves) {
+    for (const Record& record : move.records) {
+      const std::optional<uint32_t> slot = system.views[record.view].slot_field;
+      for (size_t field = slot.value_or(UINT32_MAX); field < record.fields.size(); ++field) {
+        std::set<int64_t>& values = constants[{record.view, field}];
+        if (record.fields[field].constant()) values.insert(record.fields[field].offset());
+        has_phase = has_phase || values.size() > 1;
+      }
+    }
+  }
+  std::set<int64_t> sizes;
+  for (const View& view : system.views) {
+    if (has_phase && view.is_ring()) sizes.insert(view.slots);
+  }
+  return sizes;
+}
+
 // Of the tests that a thread may wait at.
 std::vector<Term> test_splits(const System& system, bool of_length) {
   std::vector<Term> splits;
@@ -75,7 +113,8 @@ std::vector<Term> test_splits(const System& system, bool of_length) {
     std::vector<TermNode::Part> parts = sum.summands();
     const bool is_of_length =
         std::erase_if(parts, [&](const auto& part) { return part.node == system.length.node(); }) != 0 ||
-        std::abs(sum.offset()) > kLargestSize;
+        std::abs(sum.offset()) > kLargestSize ||
+        (system.hints.fixed_length > 2 && std::abs(std::abs(sum.offset()) - system.hints.fixed_length) <= 1);
     if (parts.size() != 1 || !is_of_threads(system, parts[0].node) || is_of_length != of_length) return;
     add_once(splits, as_number(node->kind == TermNode::kAtMost && parts[0].factor > 0 ? !Formula(node)
                                                                                       : Formula(node)));
@@ -154,8 +193,15 @@ Shape state_shape(const System& system, size_t& plain) {
   }
   for (const Term difference : kept_differences(system)) add_once(shape.features, difference);
   for (const Term extreme : kept_extremes(system)) add_once(shape.features, extreme);
+  for (const Term quotient : compared_quotients(system)) add_once(shape.features, quotient);
   plain = shape.features.size();
   for (const Term remainder : tested_remainders(system)) add_once(shape.features, remainder);
+  for (const int64_t slots : sizes_with_phases(system)) {
+    for (const StateVariable& variable : system.variables) {
+      if (variable.thread != kNone && modulus_of(variable.symbol) == slots)
+        add_once(shape.features, lap_parity(variable.symbol, slots));
+    }
+  }
   shape.is_exact.resize(plain);
   shape.is_exact.resize(shape.features.size(), true);
   return shape;
@@ -207,6 +253,7 @@ bool is_passing(const System& system, Term split) {
 
 void complete_shape(const System& system, bool is_lean, Shape& shape) {
   shape.is_lean = is_lean;
+  for (const View& view : system.views) shape.lap = std::max(shape.lap, view.slots);
   for (const Term feature : shape.features) {
     const auto is_sum = [&](const TermNode::Part& part) {
       return std::ranges::count(system.hints.sums, Term(part.node)) != 0;
@@ -234,13 +281,21 @@ class ViewShapes {
     const Shape full = of_queue(view)[0];
     shape.features.insert(shape.features.end(), full.features.begin() + plain_, full.features.end());
     shape.is_exact.insert(shape.is_exact.end(), full.is_exact.begin() + plain_, full.is_exact.end());
+    for (const auto& [field, start] : system_.hints.starts) {
+      if (std::ranges::count(shape.features, field) != 0) shape.features.push_back(start);
+    }
+    shape.is_exact.resize(shape.features.size(), false);
     return shape;
   }
 
  private:
   std::vector<Term> stamps_of(uint32_t view) const {
     const std::optional<uint32_t> slot = system_.views[view].slot_field;
-    return slot ? functions_of(system_, view, *slot) : std::vector<Term>();
+    if (!slot) return {};
+    std::vector<Term> stamps = functions_of(system_, view, *slot);
+    for (const int64_t slots : sizes_with_phases_)
+      add_once(stamps, lap_parity(system_.views[view].fields[*slot], slots));
+    return stamps;
   }
 
   std::vector<Shape> of_queue(uint32_t view) const {
@@ -289,6 +344,7 @@ class ViewShapes {
   const System& system_;
   const Shape& state_;
   size_t plain_;
+  std::set<int64_t> sizes_with_phases_ = sizes_with_phases(system_);
 };
 
 Templates templates_with(const System& system, const std::vector<bool>& is_rare,
@@ -341,6 +397,11 @@ int64_t scale_of(const System& system) {
   for (const View& view : system.views) scale = std::max(scale, view.slots);
   const std::set<int64_t> sizes = sizes_of(system);
   return std::max(scale != 0 || sizes.empty() ? scale : *sizes.rbegin(), kLeastScale);
+}
+
+size_t count_features(const System& system) {
+  size_t plain = 0;
+  return state_shape(system, plain).features.size();
 }
 
 std::vector<Templates> templates_for(const System& system, const std::vector<bool>& is_rare) {

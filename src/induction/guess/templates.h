@@ -22,6 +22,8 @@ struct Templates {
 std::vector<Term> control_splits(const System& system);
 // About the size of the largest ring.
 int64_t scale_of(const System& system);
+// Of a state, in each of the templates.
+size_t count_features(const System& system);
 
 // Those to try, in order: lean ones first. The later ones also split states by the threads' own tests: by
 // those that compare a variable with the length, and at last with a constant. `is_rare` is by Hints::counts.

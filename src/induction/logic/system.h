@@ -135,6 +135,7 @@ struct Hints {
   std::vector<std::pair<Term, Term>> apart;  // They may keep pace in some runs, but not in all.
   std::vector<Term> sums;                    // The variables and fields that only count entries.
   std::vector<Term> bases;
+  std::vector<std::pair<Term, Term>> starts;  // A field, and the variable that keeps its first value.
   std::vector<Count> counts;
   std::vector<Operand> operands;
   std::vector<int64_t> sizes;

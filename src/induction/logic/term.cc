@@ -45,7 +45,7 @@ struct TermPool::Contents {
 namespace {
 
 constexpr uint32_t kLargestTerm = 200'000;
-constexpr size_t kMostNodes = 8'000'000;
+constexpr size_t kMostNodes = 4'000'000;
 
 thread_local TermPool::Contents* pool = nullptr;
 

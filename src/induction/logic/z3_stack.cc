@@ -43,11 +43,7 @@ class Z3Stack::Context {
     solver_ = new_solver(kSimplex, kFirstTry, 0);
   }
 
-  void push(Formula formula) {
-    stack.push_back(of(with_likely_quotients(formula).node()));
-    solver_->push();
-    solver_->add(stack.back());
-  }
+  void push(Formula formula) { push(of(with_likely_quotients(formula).node())); }
 
   void pop() {
     stack.pop_back();
@@ -60,6 +56,7 @@ class Z3Stack::Context {
     push(formula);
     z3::solver solver = *solver_;
     z3::check_result answer = check(solver);
+    const bool was_cut_short = answer == z3::unknown;
     for (unsigned again = 0; answer == z3::unknown && again < 4; ++again) {
       solver = new_solver(again % 2 == 0 ? kNewerSimplex : kSimplex, kLaterTry, again);
       answer = check(solver);
@@ -68,6 +65,7 @@ class Z3Stack::Context {
     std::optional<std::vector<int64_t>> values;
     if (answer == z3::sat) values = values_in(solver, terms());
     pop();
+    if (was_cut_short) renew_solver();
     return values;
   }
 
@@ -91,6 +89,19 @@ class Z3Stack::Context {
     solver.add(bounds_);
     for (const z3::expr& assertion : stack) solver.add(assertion);
     return solver;
+  }
+
+  // No answer rests on what a solver has kept of a query that it gave up.
+  void renew_solver() {
+    const std::vector<z3::expr> assertions = std::exchange(stack, {});
+    solver_ = new_solver(kSimplex, kFirstTry, 0);
+    for (const z3::expr& assertion : assertions) push(assertion);
+  }
+
+  void push(const z3::expr& assertion) {
+    stack.push_back(assertion);
+    solver_->push();
+    solver_->add(assertion);
   }
 
   z3::check_result check(z3::solver& solver) {

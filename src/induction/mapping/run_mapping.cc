@@ -5,112 +5,12 @@
 #include <ranges>
 #include <set>
 
-#include "compiler/walk/dice.h"
 #include "induction/guess/runner.h"
-#include "merge/usage.h"
 
 namespace ringcheck::induction {
 namespace {
 
 constexpr size_t kMostMappedStates = 30'000;
-
-struct SeenStep {
-  const Instruction* at = nullptr;
-  std::optional<int64_t> result;
-};
-
-class LiteralRun : private Observer {
- public:
-  LiteralRun(const Fabric& fabric, uint64_t seed)
-      : seen(fabric.program().threads.size()), fabric_(fabric), dice_(seed) {
-    is_violation = !fabric.start(state).ok() || is_broken();
-    const uint64_t fault_odds = 1 + dice_.below(40);
-    const uint64_t pace = dice_.roll();
-    for (uint64_t steps = dice_.any_scale(3, 10); steps > 0; --steps) {
-      // Each kind of step of each actor has its own weight.
-      const auto weight = [&](Step step) -> uint64_t {
-        if (is_fault(step.kind)) return dice_.one_in(fault_odds) ? 200 : 0;
-        return uint64_t{1} << 3 * (walking::mix(pace + steps / 64,
-                                                step.actor * 256 + static_cast<int>(step.kind)) %
-                                   3);
-      };
-      if (!take_any(weight)) break;
-    }
-    // The fabric and the guards under way come to an end.
-    const auto is_due = [&](Step step) -> uint64_t {
-      return step.kind == StepKind::kThread ? is_amid_guard_[step.actor] : !is_fault(step.kind);
-    };
-    for (int steps = 0; steps < 1000 && take_any(is_due);) ++steps;
-  }
-
-  // Whether it can do no more than try guards.
-  bool waits(uint32_t thread) const {
-    std::vector<State> states = {state};
-    for (size_t done = 0; done < states.size(); ++done) {
-      std::vector<Step> steps;
-      fabric_.list(states[done], StepKind::kThread, thread, steps);
-      for (const Step step : steps) {
-        State next = states[done];
-        const Outcome outcome = fabric_.apply(next, step);
-        if (!outcome.ok() || outcome.moved || states.size() > 100) return false;
-        if (outcome.retried) continue;
-        if (!fabric_.instruction(next, thread).in_guard) return false;
-        states.push_back(std::move(next));
-      }
-    }
-    return !is_amid_guard_[thread];
-  }
-
-  State state;
-  bool is_violation = false;
-  std::vector<std::vector<SeenStep>> seen;  // By thread.
-  std::string account;
-
- private:
-  void gave(int64_t value) override { result_ = value; }
-
-  bool is_broken() const {
-    return fabric_.broken_invariant(state) ||
-           (fabric_.done(state) && fabric_.quiet(state) && fabric_.broken_final(state));
-  }
-
-  bool take_any(const auto& weight) {
-    std::vector<Step> steps;
-    if (!is_violation) fabric_.list_all(state, steps);
-    std::optional<Step> drawn;
-    uint64_t total = 0;
-    for (const Step step : steps) {
-      const uint64_t share = weight(step);
-      total += share;
-      if (share != 0 && dice_.below(total) < share) drawn = step;
-    }
-    if (drawn) take(*drawn);
-    return drawn.has_value();
-  }
-
-  void take(Step step) {
-    const Instruction* const at =
-        step.kind == StepKind::kThread ? &fabric_.instruction(state, step.actor) : nullptr;
-    result_ = at != nullptr && at->code == Code::kChoose ? std::optional<int64_t>(step.which) : std::nullopt;
-    const Outcome outcome = fabric_.apply(state, step, this);
-    // An abort that is permitted is a hazard too.
-    is_violation = !outcome.ok() || is_broken();
-    account +=
-        fmt::format("  {} {} {}{}\n", kSteps[step.kind].name, step.actor, step.which,
-                    at == nullptr ? ""
-                                  : fmt::format(": {} at line {} gives {}", kInstructions[at->code].name,
-                                                at->where.line, result_.value_or(0)));
-    if (at == nullptr) return;
-    seen[step.actor].push_back({at, result_});
-    is_amid_guard_[step.actor] = !is_violation && tries_guard(*at) && !outcome.retried && !outcome.moved &&
-                                 fabric_.instruction(state, step.actor).in_guard;
-  }
-
-  const Fabric& fabric_;
-  walking::Dice dice_;
-  std::optional<int64_t> result_;
-  std::vector<bool> is_amid_guard_ = std::vector<bool>(seen.size());
-};
 
 // Gives each sequence of choices in turn.
 class Odometer {
@@ -139,8 +39,8 @@ class Odometer {
 
 class Mapping {
  public:
-  Mapping(const Fabric& fabric, const Translation& translation, const LiteralRun& run)
-      : fabric_(fabric),
+  Mapping(const Translation& translation, const LiteralRun& run)
+      : fabric_(run.fabric),
         system_(translation.system),
         map_(translation.correspondence),
         run_(run),
@@ -172,7 +72,7 @@ class Mapping {
                                           has_steps           ? "the last state"
                                           : run_.is_violation ? "the violation"
                                                               : "the steps",
-                                          run_.account)};
+                                          run_.account())};
   }
 
  private:
@@ -293,9 +193,8 @@ class Mapping {
 
 }  // namespace
 
-MappedRun map_random_run(const Fabric& fabric, const Translation& translation, uint64_t seed) {
-  const LiteralRun run(fabric, seed);
-  return Mapping(fabric, translation, run).search();
+MappedRun map_run(const Translation& translation, const LiteralRun& run) {
+  return Mapping(translation, run).search();
 }
 
 }  // namespace ringcheck::induction

@@ -1,4 +1,4 @@
-// Holds the translation to counters against the reference checker, one random run of literal steps at a time.
+// Holds the translation to counters against the reference checker, one run of literal steps at a time.
 //
 // Transactions and lazy errors reorder steps, so single steps cannot be compared. Instead it searches for a
 // run of the counter system in which each thread takes the same steps with the same results. If the literal
@@ -10,8 +10,8 @@
 
 #include <string>
 
+#include "induction/mapping/literal_run.h"
 #include "induction/translation/translate.h"
-#include "reference/fabric/fabric.h"
 
 namespace ringcheck::induction {
 
@@ -30,6 +30,6 @@ struct MappedRun {
 };
 
 // The program's length must be fixed.
-MappedRun map_random_run(const Fabric& fabric, const Translation& translation, uint64_t seed);
+MappedRun map_run(const Translation& translation, const LiteralRun& run);
 
 }  // namespace ringcheck::induction

@@ -4,9 +4,14 @@
 
 #include "induction/logic/unproved.h"
 #include "language/frontend.h"
+#include "language/sequences.h"
+#include "language/tables/steps.h"
 
 namespace ringcheck::induction {
 namespace {
+
+// A new step of the fabric need not come with a field. Give it a rule or a refusal before you count it here.
+static_assert(std::ranges::distance(kSteps) == 57);
 
 void refuse_if(bool is_used, const char* what) {
   if (is_used) refuse(what);
@@ -103,7 +108,7 @@ void admit(const QueuePair& pair) {
   refuse_if(added_posts != 0 || late_receives, "a bound that a job has raised");
   refuse_if(early_notice, "`notice = early`");
   switch (placement) {
-    case Placement::kWord:  // It has fewer runs than the next.
+    case Placement::kWord:
     case Placement::kMessage:
       refuse_if(any_arrival, "`arrival = any` with this placement");
       break;
@@ -148,14 +153,14 @@ void admit(const Stream& stream) {
 
 void refuse_what_is_not_modelled(const Program& program) {
   const auto& [variant, old, params, loss, link_failures, nic_failures, crashes, cpu, stores, states_stores,
-               ownership, dead_adapters_flush, has_progress, goals, fair_finish, tally, permits, survived,
-               hosts, arrays, words, paths, queue_pairs, completion_queues, pools, doorbells, regions, timers,
-               armed_queues, streams, sequences, notations, threads, exprs, invariants, finals, covers,
-               exemptions, exempted, points] = program;
+               ownership, dead_adapters_flush, dead_adapters_ignore_close, has_progress, goals, fair_finish,
+               tally, permits, survived, hosts, arrays, words, paths, queue_pairs, completion_queues, pools,
+               doorbells, regions, timers, armed_queues, streams, sequences, notations, threads, exprs,
+               invariants, finals, covers, exemptions, exempted, points] = program;
   modelled(loss, link_failures, paths, regions, sequences, exprs, invariants, finals);
   unbounded(stores, states_stores);
-  immaterial(old, params, dead_adapters_flush, tally, permits, survived, exempted, hosts, words, notations,
-             covers, points);
+  immaterial(old, params, dead_adapters_flush, dead_adapters_ignore_close, tally, permits, survived, exempted,
+             hosts, words, notations, covers, points);
   refuse_if(variant.fabric != kFabricVersion, "an older fabric");
   switch (cpu) {
     case Cpu::kTso:
@@ -165,6 +170,7 @@ void refuse_what_is_not_modelled(const Program& program) {
       refuse("`cpu = arm`");
   }
   refuse_if(nic_failures != 0, "adapters that die");
+  refuse_if(most_tags(program) != 0, "a count in a record");
   refuse_if(crashes != 0, "crashes");
   refuse_if(ownership, "`ownership`");
   refuse_if(!exemptions.empty(), "`exempt`");

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
+
 namespace ringcheck::induction {
 
 bool can_fail(const Program& program, const Survey& survey, EndId end) {
@@ -26,6 +28,7 @@ Logs::Logs(const Values& values, const Survey& survey, const Sites& sites,
   }
   for (uint32_t site = 0; site < entries_.size(); ++site) add_views(site);
   for (const Log& log : logs_) add_facts_and_hints(log);
+  hint_at_greatest_operands();
 }
 
 Point Logs::before_entry(const Point& stage) const {
@@ -148,6 +151,7 @@ std::vector<Term> Logs::trackable(uint32_t site) const {
 }
 
 void Logs::track(uint32_t site, Term operand, const Tracking& tracking) {
+  ensure(tracking.step >= 0, "a running sum must not fall");
   Entries& own = entries_[site];
   const bool is_id = operand == own.id;
   const uint32_t count = is_id ? own.signaled : own.count;
@@ -171,6 +175,13 @@ void Logs::track(uint32_t site, Term operand, const Tracking& tracking) {
     case Tracking::kHighest:
       add_sum({RunningSum::kHighest, site, count, operand + (operand == own.slot ? 1 : 0), tracking.step},
               name + ".highest", !is_id, is_id);
+      system_.hints.stages.push_back({operand, logs_[sites_.all()[site].log].posted.at(sums_.size() - 1)});
+      if (tracking.has_start) {
+        const Term start = system_.add_counter(name + ".start");
+        own.base = {start, ite(equal(sums_[own.count].before_entry, 0), operand, start)};
+        system_.hints.stages.back().push_back(start);
+        system_.hints.starts.emplace_back(operand, start);
+      }
       break;
     case Tracking::kTotal:
       add_sum({RunningSum::kTotal, site, count, min(max(operand, 0), tracking.step), 0, tracking.step},
@@ -251,6 +262,31 @@ void Logs::add_facts_and_hints(const Log& log) {
     system_.hints.features.push_back({count(*stage)});
     for (const auto& [sum, variable] : *stage) {
       if (sums_[sum].kind == RunningSum::kCount) system_.bound_by(variable, {log.posted.at(sum)});
+    }
+  }
+}
+
+// A count that several sites of a thread carry, as on two rails, has come as far as the greatest of theirs.
+void Logs::hint_at_greatest_operands() {
+  std::map<std::tuple<uint32_t, bool, bool, std::vector<uint32_t>>, std::vector<uint32_t>> alike;
+  for (uint32_t index = 0; index < sums_.size(); ++index) {
+    const RunningSum& sum = sums_[index];
+    const Site& site = sites_.all()[sum.site];
+    const Entries& own = entries_[sum.site];
+    if (sum.kind != RunningSum::kHighest || sum.operand == own.slot + 1) continue;
+    const bool is_value = sum.operand != own.id && sum.operand != own.payload;
+    alike[{site.thread, sum.operand == own.id, site.notice.has_value(),
+           is_value ? site.words : std::vector<uint32_t>()}]
+        .push_back(index);
+  }
+  for (const auto& [role, sums] : alike) {
+    for (const auto stage : {&Log::posted, &Log::placed, &Log::polled, &Log::received}) {
+      std::optional<Term> greatest;
+      for (const uint32_t sum : sums) {
+        const Point& point = logs_[sites_.all()[sums_[sum].site].log].*stage;
+        if (point.contains(sum)) greatest = max(greatest.value_or(point.at(sum)), point.at(sum));
+      }
+      if (greatest) system_.hints.features.push_back({*greatest});
     }
   }
 }

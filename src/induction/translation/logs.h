@@ -92,6 +92,7 @@ class Logs {
   uint32_t add_view(uint32_t site, const Point& stage, uint32_t order, std::vector<Term> operands,
                     bool is_signaled);
   void add_facts_and_hints(const Log& log);
+  void hint_at_greatest_operands();
   Formula precedes(const Point& early, const Point& late) const;
 
   const Values& values_;

@@ -108,9 +108,10 @@ void Memory::note_own(Command& command, uint32_t thread, const Cell& cell, Term 
 
 // "4. Place" lets a word pass the other words of its write, and under `placement = any` those of any write.
 // "3. Accept" takes one word at a time, so a write can also stay partial. With "Overtake", that goes for any.
-Formula Memory::can_show_early(uint32_t number) const {
+Formula Memory::can_show_early(uint32_t number, size_t word) const {
   const Site& site = sites_.all()[number];
   if (site.kind != SiteKey::kWrite && site.kind != SiteKey::kResults) return false;
+  if (keeps_word_order(number) && word + 1 == site.words.size()) return false;
   const Term position = logs_.position(site.log);
   const Term placed = logs_.count(logs_[site.log].placed);
   if (site.kind == SiteKey::kResults) {
@@ -121,6 +122,13 @@ Formula Memory::can_show_early(uint32_t number) const {
     return can_show && position >= placed;
   return site.words.size() > 1 && can_show && equal(position, placed) &&
          errors_.may_be_accepted(site.log, position - 1);
+}
+
+// "A word can pass: nothing."
+bool Memory::keeps_word_order(uint32_t number) const {
+  const Site& site = sites_.all()[number];
+  return site.kind == SiteKey::kWrite &&
+         values_.program().queue_pair_of(site.log).placement == Placement::kWord;
 }
 
 // "1. Post": it waits behind its thread's stores.
@@ -177,7 +185,8 @@ void Memory::guard_early_words(Command& command, const Cell& cell, Term value) c
       if (site.words[word] != cell.location) continue;
       const Entries& entry = logs_.entries(number);
       command.alarm_for_any(entry.waiting,
-                            can_show_early(number) && same_slot(cell.location, entry.slot, cell.cursor) &&
+                            can_show_early(number, word) &&
+                                same_slot(cell.location, entry.slot, cell.cursor) &&
                                 differ(value_of(entry.values[word]), value),
                             "another write amid the words of the request" + values_.at(site.where));
     }

@@ -35,8 +35,10 @@ class Memory {
   // Lets the thread's later loads find a value that it is putting in its store buffer, or in memory.
   void note_own(Command& command, uint32_t thread, const Cell& cell, Term value) const;
 
-  // Whether the words of the site's entry in the views' fields can show before it is placed.
-  Formula can_show_early(uint32_t number) const;
+  // Whether that word of the site's entry in the views' fields can show before the entry is placed.
+  Formula can_show_early(uint32_t number, size_t word) const;
+  // Then a word shows only with those before it, and the last as the entry is placed.
+  bool keeps_word_order(uint32_t number) const;
   // Whether that entry has left its thread's store buffer.
   Formula is_sent(uint32_t site) const;
 

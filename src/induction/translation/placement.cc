@@ -40,10 +40,12 @@ std::vector<FabricRule> placement_rules(const Counters& counters) {
   for (uint32_t number = 0; number < counters.sites.all().size(); ++number) {
     const Site& site = counters.sites.all()[number];
     rules.push_back({"places " + site.name, 2 * site.log, place_entry(counters, number)});
-    const Formula is_early = counters.memory.can_show_early(number);
-    for (size_t word = 0; !is_early.is(false) && word < site.words.size(); ++word) {
+    for (size_t word = 0; word < site.words.size(); ++word) {
+      const Formula is_early = counters.memory.can_show_early(number, word);
+      if (is_early.is(false)) continue;
       Command command = Command().pick(counters.logs.entries(number).waiting, is_early);
-      show_word(counters, number, word, command);
+      for (size_t shown = counters.memory.keeps_word_order(number) ? 0 : word; shown <= word; ++shown)
+        show_word(counters, number, shown, command);
       rules.push_back({"shows a word of " + site.name, 2 * site.log + 1, std::move(command)});
     }
   }

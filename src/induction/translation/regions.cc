@@ -1,5 +1,7 @@
 #include "induction/translation/regions.h"
 
+#include "language/failures.h"
+
 namespace ringcheck::induction {
 namespace {
 
@@ -55,7 +57,9 @@ Command Regions::begin_revoke(uint32_t region, Location where) const {
     if (site.region != region) continue;
     const Log& log = logs_[site.log];
     const uint32_t count = logs_.entries(number).count;
-    const Term served = log.polled.contains(count) ? log.polled.at(count) : 0;
+    // The copy of a read that was sent again can be denied even after the read has completed.
+    const bool has_copies = !site.writes() && !site.updates() && resends_reads(values_.program(), site.log);
+    const Term served = log.polled.contains(count) && !has_copies ? log.polled.at(count) : 0;
     command.then(errors_.allow_denial(site.log, served < log.posted.at(count)));
   }
   return command.set(keys_[region].is_changing, 1);

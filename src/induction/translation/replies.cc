@@ -214,14 +214,16 @@ Command Replies::add(uint32_t number) const {
 }
 
 // "All that was ahead of the read in the placement queue must be gone, and the responder must not be in
-// error." An update is ahead of every read that waits.
+// error." An update is ahead of every read that waits. But under `atomics = ordered` it is behind those that
+// were accepted before it, and `placed` has waited for any other.
 Command Replies::sample(uint32_t number) const {
   const Site& site = sites_.all()[number];
   const Single& single = singles_.at(number);
   Command command;
   command.assume(equal(single.phase, kDue) &&
                  logs_[site.log].placed.at(logs_.entries(number).count) >= single.number &&
-                 has_no_update(site.log) && !errors_.in_error(peer_of(site.log)));
+                 (program_.queue_pair_of(site.log).ordered_atomics || has_no_update(site.log)) &&
+                 !errors_.in_error(peer_of(site.log)));
   const Term word = memory_.fetch(command, {site.words[0]});
   return command.set(single.result, word).set(single.phase, kHeld);
 }

@@ -1,6 +1,7 @@
 // docs/fabric.md: "Execute", "5. Sample" and "6. Land", for the requests that `placed` has passed.
 //
-// Every atomic is taken to run in a step of its own, as under `atomics = any`, which has more runs.
+// Every atomic is taken to run in a step of its own, as under `atomics = any`. That has all the runs of
+// `ordered`, but for those in which an earlier read is sampled while an update waits.
 //
 // Adds whose results nothing observes are a *bag*: any may run next, so only their number and their sum are
 // kept. Such an add reads and updates its word in one move, at the time of its update. Only an add through

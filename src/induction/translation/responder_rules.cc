@@ -15,7 +15,8 @@ Alternatives post_recv_rule(const Counters& counters, const Action& action) {
   return {{counters.receives.give(action), shows_at_once ? Mover::kNeither : Mover::kEarlier}};
 }
 
-// A receive that comes back later only lets more notices be refused.
+// A receive that comes back later only lets more notices be refused. But if it goes through the store buffer,
+// the `recv` cannot be moved past its commit, for which a fence may wait.
 Alternatives recv_rule(const Counters& counters, const Action& action) {
   const EndId sender = peer_of(action.picked);
   const Log& log = counters.logs[sender];
@@ -23,8 +24,8 @@ Alternatives recv_rule(const Counters& counters, const Action& action) {
   for (const auto& [sum, before] : counters.logs.before_entry(log.received)) {
     is_next = is_next && equal(before, log.received.at(sum));
   }
-  const Mover mover =
-      is_alone_in(counters, action, {Code::kRecv, Code::kHasNotice}) ? Mover::kLater : Mover::kNeither;
+  const bool moves = is_alone_in(counters, action, {Code::kRecv, Code::kHasNotice}) &&
+                     counters.sites.site_of(action) == kNone;
   Alternatives ways;
   for (const uint32_t site : log.sites) {
     const std::optional<NoticeForm>& form = counters.sites.all()[site].notice;
@@ -33,7 +34,7 @@ Alternatives recv_rule(const Counters& counters, const Action& action) {
     Command command = Command().pick(entry.waiting, is_next);
     command.then(Logs::move(log.received, counters.logs.after_entry(log.received, site)));
     command.set(counters.results.value, form->factor * value_of(entry.payload) + form->offset);
-    ways.push_back({command.then(counters.receives.give(action)), mover});
+    ways.push_back({command.then(counters.receives.give(action)), moves ? Mover::kLater : Mover::kNeither});
   }
   return ways;
 }

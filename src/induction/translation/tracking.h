@@ -15,6 +15,7 @@ struct Tracking {
   };
   Kind kind = kNothing;
   int64_t step = 0;
+  bool has_start = false;  // The first operand is kept too, since the site may begin late.
   bool operator==(const Tracking&) const = default;
 };
 

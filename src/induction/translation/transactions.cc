@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "induction/translation/path.h"
 #include "induction/translation/quiet.h"
+#include "language/guards.h"
 
 namespace ringcheck::induction {
 namespace {
@@ -12,8 +14,8 @@ constexpr size_t kMostPlaces = 400;
 constexpr size_t kMostMoves = 8000;
 constexpr size_t kLongestTransaction = 400;
 constexpr uint64_t kEffortOfEdge = 100;
+constexpr uint64_t kHazardsOfAUnit = 200;  // Each new one is compared with all.
 
-bool begins_guard(Code code) { return code == Code::kAwait || code == Code::kChoose; }
 bool takes_entry(Code code) { return code == Code::kPoll || code == Code::kRecv; }
 
 class Transactions {
@@ -92,7 +94,7 @@ class Transactions {
       Path stepped = path;
       if (!stepped.run(way.command)) continue;
       for (const Edge& edge : branch.edges) {
-        effort_.spend(kEffortOfEdge + system_.hazards.size() / 8);
+        effort_.spend(kEffortOfEdge + system_.hazards.size() / kHazardsOfAUnit);
         if (Path next = stepped; next.run(edge.command) && edge.to != kNone)
           go_on(std::move(next), way, edge);
       }
@@ -112,6 +114,8 @@ class Transactions {
         if (is_step(code)) next.steps.push_back({branch.action.at, result});
         next.passed.push_back(spot);
         next.is_committed = next.is_committed || way.mover == Mover::kEarlier || way.mover == Mover::kNeither;
+        ensure(next.is_committed || counters_.sites.site_of(branch.action) == kNone,
+               "a step is moved past the fabric's move for its own entry");
         std::erase(next.promised, std::pair(code, branch.action.picked));
         if (way.promises)
           next.promised.emplace_back(code == Code::kHasNotice ? Code::kRecv : Code::kPoll,
@@ -124,7 +128,7 @@ class Transactions {
 
   bool ends_before(const Transaction& sofar, uint32_t spot) {
     const Code code = flow_[spot].at->code;
-    if (code == Code::kEnd || begins_guard(code) || std::ranges::count(sofar.passed, spot) != 0 ||
+    if (code == Code::kEnd || opens_guard(code) || std::ranges::count(sofar.passed, spot) != 0 ||
         sofar.passed.size() == kLongestTransaction || is_judged_midway(counters_.program, thread_)) {
       return true;
     }
@@ -166,8 +170,9 @@ class Transactions {
       if (std::ranges::count(counters_.delivered, update.variable) != 0) move.serves = {0};
       move.spends_fault = move.spends_fault || update.variable == counters_.errors.faults();
     }
+    effort_.foresee(spots_.size(), system_.moves.size());
     if (system_.moves.size() + system_.idle_moves.size() >= kMostMoves)
-      refuse(fmt::format("as many moves as {} has", thread_.name));
+      throw Unproved(Obstacle::kEffort, fmt::format("{} has too many moves for induction", thread_.name));
     (move.changes_nothing() ? system_.idle_moves : system_.moves).push_back(std::move(move));
   }
 
@@ -182,7 +187,7 @@ class Transactions {
         if (path.run(Command(branch.before).assume(may_wait_when_quiet(counters_, branch.action)))) {
           wait.arms.back().push_back(path.guard());
         }
-      } else if (!at.in_guard || begins_guard(at.code)) {
+      } else if (!at.in_guard || opens_guard(at.code)) {
         add_idle_ways(path, branch, {spot}, wait.arms.back());
       }
     }
@@ -206,7 +211,7 @@ class Transactions {
       // The front end unrolls each, and wait_at() counts on that.
       if (flow_[edge.to].at->in_guard && std::ranges::count(passed, edge.to) != 0)
         refuse("a loop in a guard");
-      if (begins_guard(code) || takes_entry(code) || code == Code::kDeliver ||
+      if (opens_guard(code) || takes_entry(code) || code == Code::kDeliver ||
           std::ranges::count(passed, edge.to) != 0)
         return;
       if (passed.size() == kLongestTransaction) return idle.push_back(path.guard());

@@ -127,6 +127,10 @@ class Values::Evaluation {
       case Op::kBitOr:
       case Op::kBitXor:
         return by_constant(id, a, of(expr.b, when), when);
+      case Op::kPack:
+      case Op::kCountOf:
+      case Op::kTagOf:
+        break;  // The fragment has no such records.
     }
     die("an expression has no operator");
   }

@@ -49,6 +49,10 @@ class Confirmation {
     for (uint32_t point = 0; point < coverage.size(); ++point) {
       if (unknown_[point] != 0 && coverage[point] == 0) confirmed_.outcome.unknown_points.push_back(point);
     }
+    for (uint32_t cover = 0; cover < job_.points.goals.size(); ++cover) {
+      if (coverage[job_.points.goals[cover].point] == 0)
+        confirmed_.induction.possible_covers.push_back(cover);
+    }
     // The counters have no bound at which a step waits, so a proof holds for every larger one.
     const auto forget = [&](uint32_t point) {
       coverage[point] = 0;
@@ -97,7 +101,16 @@ class Confirmation {
     return true;
   }
 
-  bool has_smaller_copy() { return searched(confirmed_.induction.smaller).has_value(); }
+  // A cover counts only at the job's own sizes.
+  bool has_smaller_copy() {
+    std::vector<uint8_t>& coverage = confirmed_.outcome.coverage;
+    const std::vector<uint8_t> own = coverage;
+    if (!searched(confirmed_.induction.smaller)) return false;
+    for (const Points::Goal& cover : job_.points.goals) {
+      unknown_[cover.point] |= std::exchange(coverage[cover.point], own[cover.point]);
+    }
+    return true;
+  }
 
   bool has_runs() {
     const Program fixed = with_fixed_length(job_).value();

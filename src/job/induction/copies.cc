@@ -16,6 +16,10 @@ std::optional<Program> with_fixed_length(const Program& job) {
   for (const Array& array : job.arrays) {
     for (const uint32_t dimension : array.shape) lap = std::max<int64_t>(lap, dimension);
   }
+  // The ring of a two-sided protocol is its receives.
+  for (const SharedQueue& pool : job.pools) lap = std::max<int64_t>(lap, pool.size);
+  for (const QueuePair& pair : job.queue_pairs)
+    lap = std::max<int64_t>(lap, pair.states_notices ? pair.notices : 0);
   const int64_t first = kLaps + least_length(job) / lap;
   for (int64_t laps = first; laps <= first + kMostLaps; ++laps) {
     if (std::optional<Program> fixed = program_at_length(job, laps * lap)) return fixed;
@@ -28,32 +32,28 @@ std::vector<Variant> variants_to_prove(const Program& job) {
   for (const auto& [name, text] : job.params) {
     const int64_t length = language::parse_integer(text).value_or(0);
     if (has_any_length(job) || std::ranges::count(job.streams, length, &Stream::messages) == 0) continue;
-    Variant every = job.variant;
-    every.defines[name] = kAnyLength;
-    try {
-      const Program program = build_program(every);
-      if (has_any_length(program) && length >= least_length(program)) return {every, job.variant};
-    } catch (const InputError&) {
-      continue;  // That parameter is no length.
-    }
+    const std::optional<Program> every = program_at_any_length(job, name);
+    if (every && has_any_length(*every) && length >= least_length(*every))
+      return {every->variant, job.variant};
   }
   return variants;
 }
 
-std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least) {
+std::vector<Sizes> sizes_of_copies(const Program& job, int64_t least) {
   const std::optional<Program> fixed = with_fixed_length(job);
   if (!fixed) return {};
   Sizes length;
   if (has_any_length(job))
     length[length_name(job)] = language::parse_integer(fixed->variant.defines.at(length_name(job))).value();
-  std::optional<Sizes> largest;
+  std::vector<Sizes> copies;
   for (SmallerSizes& copy : smaller_sizes(*fixed)) {
     copy.sizes.insert(length.begin(), length.end());
     if (!program_at_sizes(job, copy.sizes)) continue;
-    largest = std::move(copy.sizes);
-    if (std::ranges::all_of(*largest, [&](const auto& size) { return size.second >= least; })) break;
+    copies.push_back(std::move(copy.sizes));
+    if (std::ranges::all_of(copies.back(), [&](const auto& size) { return size.second >= least; })) break;
   }
-  return largest || length.empty() ? largest : length;
+  if (copies.empty() && !length.empty()) copies.push_back(std::move(length));
+  return copies;
 }
 
 Sizes least_sizes(const Program& job, const Sizes& of_copy) {

@@ -16,9 +16,9 @@ std::optional<Program> with_fixed_length(const Program& job);
 // better.
 std::vector<Variant> variants_to_prove(const Program& job);
 
-// Those of the smallest copy in which no size is below `least`, or else of the largest. The job's length is
-// among them if it is `any`. Nothing if there is no copy.
-std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least);
+// Those of the smallest copy, and of each larger one until no size is below `least`. The job's length is
+// among them if it is `any`.
+std::vector<Sizes> sizes_of_copies(const Program& job, int64_t least);
 
 // Sizes that the ordinary searches can decide, given those of the smallest copy. That keeps the relations of
 // the sizes, and can be far too large. So each becomes 2, and a length a few laps, if the variant allows

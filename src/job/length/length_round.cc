@@ -14,15 +14,25 @@
 #include "language/frontend.h"
 #include "language/held_clocks.h"
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
+
+std::shared_ptr<const Program> program_of_forms(const Search& whole, const std::string& note) {
+  Program program = with_bounds(*whole.written, own_room(*whole.written, whole.raised));
+  if (wire::decode<LengthProgress>(note).value_or(LengthProgress()).has_one_class) {
+    program.variant.defines[std::string(kOneClassDefine)] = "true";
+    program = build_program(program.variant);
+  }
+  return std::make_shared<const Program>(std::move(program));
+}
 
 class LengthRound final : public Round {
  public:
   LengthRound(Search whole, const std::string& note, bool has_parts)
       : written_(whole.written),
-        program_(std::make_shared<const Program>(with_bounds(*written_, own_room(*written_, whole.raised)))),
+        program_(program_of_forms(whole, note)),
         parts_(has_parts ? parts_to_prove(*program_) : Parts()),
         progress_(
             LengthPlan(*written_, *program_, part_count(), wire::decode<LengthProgress>(note)).progress()) {

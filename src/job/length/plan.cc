@@ -1,10 +1,12 @@
 #include "job/length/plan.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "job/length/points.h"
 #include "job/parts/sum.h"
 #include "language/length/length.h"
+#include "language/sequences.h"
 #include "report/model_limits.h"
 
 namespace ringcheck {
@@ -44,6 +46,18 @@ LengthPlan::LengthPlan(const Program& written, const Program& program, uint32_t 
 }
 
 bool LengthPlan::is_last_refinement() const { return progress_.refinement > kRefinements; }
+
+// Each class of counts has a length of its own, which is far cheaper where streams are independent. But if
+// one answers another, either can then end first, and no refinement helps. So the last try is with one class,
+// as if a thread had compared their counts.
+bool LengthPlan::can_join_classes() const {
+  int64_t period = 1;
+  for (const Sequence& sequence : program_.sequences) {
+    period = std::lcm(period, sequence.period);
+    if (period > kMostPeriod) return false;
+  }
+  return program_.sequences.size() > 1;
+}
 
 bool LengthPlan::has_spent(uint64_t allowances) const {
   return progress_.alarm &&
@@ -101,6 +115,11 @@ void LengthPlan::take_alarm(const SearchOutcome& outcome) {
   const int64_t longest = telling_length(program_) + outcome.depth;
   const int64_t likely = (telling_length(program_) << progress_.refinement++) +
                          static_cast<int64_t>(outcome.states / kFormsPerLength);
+  if (is_last_refinement() && can_join_classes()) {
+    progress_.has_one_class = true;
+    progress_.refinement = progress_.part = 0;
+    progress_.proof.reset();
+  }
   progress_.last_length = is_last_refinement() ? longest : std::min(likely, longest);
   choose_search();
 }

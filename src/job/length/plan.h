@@ -17,6 +17,7 @@ struct LengthProgress {
   std::optional<int64_t> length;
   uint32_t part = 0;
   uint32_t refinement = 0;
+  bool has_one_class = false;
 
   // The searches of fixed lengths.
   std::optional<int64_t> first_length;
@@ -60,6 +61,7 @@ class LengthPlan {
 
  private:
   bool is_last_refinement() const;
+  bool can_join_classes() const;
   bool has_spent(uint64_t allowances) const;
   void choose_search();
 

@@ -65,12 +65,13 @@ Move leave_any_length(Turn& turn) {
 }
 
 Move end_any_length(Turn& turn) {
-  if (!turn.stage.facts.any || turn.has_ended_before) return Move::kEnd;
+  if (!turn.stage.facts.any) return Move::kPass;
   if (JobVerdict& verdict = turn.verdict.value(); verdict.is(Verdict::kSafe)) {
     verdict.job = turn.stage.submitted;
     keep_covers_of_own_length(verdict, turn.errands);
-    return Move::kEnd;
+    return Move::kPass;
   }
+  turn.verdict.reset();
   turn.next = facts_before(turn);
   turn.shown.reset();
   turn.whole = {};

@@ -1,7 +1,9 @@
 // A large job looks for a bug before it proves: at smaller sizes, and then with random runs at its own. Both
 // can only find a violation, and one at smaller sizes is only told. Where the proof seems to have no chance,
 // a second and much longer hunt follows.
+#include "base/wire.h"
 #include "job/final_progress.h"
+#include "job/induction/copies.h"
 #include "job/rules/turn.h"
 #include "job/sizes/survey.h"
 #include "language/length/length.h"
@@ -27,9 +29,13 @@ constexpr uint64_t kStepsOfAMessage = 30;
 constexpr uint64_t kMostStepsOfARun = 2'000'000;  // Enough for the wrap of a 16-bit counter.
 constexpr uint32_t kMostTriesOfAHunt = 5;
 
-bool may_hunt(const Program& job, const PlanOptions& options) {
+bool allows_hunts(const PlanOptions& options) {
   return options.hunts && !options.exhaustive && !options.chosen && !options.limits.max_depth &&
-         options.limits.max_states >= kLeastLimitForHunting && !has_any_length(job);
+         options.limits.max_states >= kLeastLimitForHunting;
+}
+
+bool may_hunt(const Program& job, const PlanOptions& options) {
+  return allows_hunts(options) && !has_any_length(job);
 }
 
 bool may_hunt(const Stage& stage) {
@@ -50,14 +56,17 @@ uint64_t first_allowance(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
   if (stage.options.work_of_a_hunt != 0) return survey ? stage.options.work_of_a_hunt : 0;
   // Its sizes are in its text, so nothing tells how large it is.
-  if (!survey || survey->states == 0)
-    return stage.facts.proofs.opening.states != 0 && has_real_sizes(*stage.job) ? kBlindHunt : 0;
+  const bool is_large = stage.facts.proofs.opening.states != 0 || stage.facts.fixed;
+  if (!survey || survey->states == 0) return is_large && has_real_sizes(*stage.job) ? kBlindHunt : 0;
   const bool has_bug =
       survey->violation || (stage.facts.near_wrap && final_progress(*stage.job) >= kLeastWideModulus);
   const uint64_t states =
       std::min(survey->states, 3 * std::min(stage.options.limits.max_states, kMostStatesThatEarn));
   const uint64_t work = std::min(states * (has_bug ? kFirstHuntOfAStateWithBug : kFirstHuntOfAState),
                                  has_whole_runs(*stage.job) ? kMostFirstHunt : kBlindHunt);
+  // No search follows at a fixed length, with runs beside it. Nor does its estimate tell what a proof will
+  // cost.
+  if (stage.facts.fixed) return std::clamp(work, kLeastHunt, has_bug ? kMostFirstHunt : kBlindHunt);
   return work < kLeastHunt ? 0 : work;
 }
 
@@ -65,7 +74,7 @@ uint64_t first_allowance(const Stage& stage) {
 // guess.
 uint64_t long_allowance(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
-  if (!survey || survey->runs == 0 ||
+  if (!survey || survey->runs == 0 || (stage.facts.fixed && !survey->violation) ||
       !(survey->violation || (survey->is_out_of_reach && !survey->clean.empty())) ||
       !has_whole_runs(*stage.job))
     return 0;
@@ -160,6 +169,31 @@ void begin_hunt(Turn& turn) { begin(turn, first_allowance(turn.stage)); }
 
 bool needs_long_hunt(const Stage& stage) { return is_turn_of_hunt(stage, 1) && long_allowance(stage) != 0; }
 void begin_long_hunt(Turn& turn) { begin(turn, long_allowance(turn.stage)); }
+
+// Forms have no random runs, and at real sizes it takes long to come to a deep bug through all shorter
+// lengths. So a job of any length is first hunted as one of a few laps would be. A violation there is the
+// job's, and nothing else is.
+bool needs_fixed_length(const Stage& stage) {
+  const Facts& facts = stage.facts;
+  return has_any_length(*stage.submitted) && !facts.fixed && !facts.survey_of_fixed && !facts.kept &&
+         facts.phase == Facts::Phase::kUsual && allows_hunts(stage.options) && has_real_sizes(*stage.job);
+}
+
+void begin_fixed_length(Turn& turn) {
+  turn.next.survey_of_fixed.emplace();
+  if (const std::optional<Program> fixed = with_fixed_length(*turn.stage.job)) {
+    const int64_t length = std::stoll(fixed->variant.defines.at(length_name(*turn.stage.job)));
+    turn.next = {.build = turn.next.build, .fixed = {{length, wire::encode(turn.next)}}};
+  }
+}
+
+bool has_hunted_fixed_length(const Stage& stage) { return stage.facts.fixed && !stage.facts.kept; }
+
+void leave_fixed_length(Turn& turn) {
+  const Facts& facts = turn.stage.facts;
+  turn.next = wire::decode<Facts>(facts.fixed.value().before).value();
+  turn.next.survey_of_fixed = facts.survey.value_or(Survey());
+}
 
 // The room that a hunt takes is the job's only if a violation stands with it.
 Move end_hunt(Turn& turn) {

@@ -57,4 +57,26 @@ void weigh_marks(Turn& turn) {
     proofs.marks = turn.errands.weigh_marks(proof);
 }
 
+// A large proof could outgrow its queues late, and pays for each spare place in every state.
+bool needs_widths(const Stage& stage) {
+  return stage.due().is_proof() && stage.facts.widths.is_guess_for(stage.due()) && !stage.facts.tries &&
+         (!stage.facts.survey || stage.facts.survey->states == 0 || is_large_proof(stage));
+}
+
+// A job that has no survey has small sizes, or has them in its text.
+void measure_widths(Turn& turn) {
+  const uint64_t estimate = turn.next.survey.value_or(Survey()).states;
+  const bool may_be_any = estimate == 0 && is_large_proof(turn.stage);
+  turn.next.widths.measure(turn.stage.due(), may_be_any ? UINT64_MAX : estimate, turn.errands);
+}
+
+// A price takes a third of a second. Without one, a shortening that passes PlanOptions::unpriced_states is
+// begun again.
+bool needs_price(const Stage& stage) {
+  const std::optional<Survey>& survey = stage.facts.survey;
+  return stage.facts.kept && stage.needs_price() && survey && survey->states > stage.states_to_shorten();
+}
+
+void price_states(Turn& turn) { turn.next.work_per_state = turn.errands.price_states(turn.stage.due()); }
+
 }  // namespace ringcheck::rules

@@ -13,9 +13,11 @@
 namespace ringcheck::rules {
 namespace {
 
-// A round at the defaults may meet a violation long before one with more room would.
+// A round at the defaults may meet a violation long before one with more room would. An attempt with `any`
+// has no use for one.
 bool has_last_resort(const Facts& now) {
-  if (!now.waiting.empty() || now.phase != Facts::Phase::kUsual || now.room.raised.empty()) return false;
+  if (now.any || !now.waiting.empty() || now.phase != Facts::Phase::kUsual || now.room.raised.empty())
+    return false;
   // The round without these was safe, or had a hang that they may end.
   return std::ranges::none_of(now.room.raised, [&](const auto& bound) {
     return (kind_of(bound.first) == kLateReceivesOfPair.name && !now.room.anticipates) ||

@@ -26,12 +26,12 @@ void Turn::forget_outcome() {
 
 Move Turn::end_before(Facts facts) {
   const Stage before = stage.with(std::move(facts));
-  has_ended_before = true;
-  return end(before.concluded(before.cut_short({.cause = outcome.cause,
-                                                .reason = outcome.reason,
-                                                .recoveries = outcome.recoveries,
-                                                .workers = outcome.workers},
-                                               false)));
+  verdict = before.concluded(before.cut_short({.cause = outcome.cause,
+                                               .reason = outcome.reason,
+                                               .recoveries = outcome.recoveries,
+                                               .workers = outcome.workers},
+                                              false));
+  return Move::kDone;
 }
 
 Move Turn::give_up() {

@@ -18,6 +18,7 @@ enum Subject : uint8_t {
   kKept,     // and a violation.
   kRound,    // The verdict of a round,
   kSafe,     // which is still `safe`.
+  kEnding,   // A verdict that has passed all those rules, or that one has ended with.
 };
 
 struct Rule {
@@ -74,6 +75,8 @@ constexpr auto kRules = std::to_array<Rule>({
      kCyclesName, "to look for fair cycles"},
     {kSafe, search_second_time},        // A bug in a reduction -> a short search of literal steps.
     {kSafe, look_past_stated_bounds},   // A stated bound made a step wait -> a short search with more room.
+
+    {kEnding, end_any_length},          // `any` in place of the job's length gave no proof -> the job's own.
 });
 // clang-format on
 
@@ -91,13 +94,18 @@ constexpr auto kPreparations = std::to_array<Preparation>({
     {needs_near_wrap, try_near_wrap, kWrapName, "to try its counters near their wrap"},
     {needs_survey, survey_smaller_sizes, kSurveyName, "to try smaller sizes first"},
     {needs_hunt, begin_hunt},
+    {needs_fixed_length, begin_fixed_length},
     {needs_induction, try_induction, "induction", "to try a proof by induction"},
     {needs_any_length, begin_any_length},
     {needs_long_hunt, begin_long_hunt},
+    {has_hunted_fixed_length, leave_fixed_length},
     {needs_weighing, weigh_marks},  // Chooses the reductions of a proof.
+    {needs_widths, measure_widths},
+    {needs_price, price_states},
 });
 
-bool has_subject(const Turn& turn, Subject subject) {
+bool has_subject(const Turn& turn, Subject subject, bool has_ended) {
+  if (has_ended || subject == kEnding) return subject == kEnding;
   if (subject == kOutcome || subject == kKept)
     return !turn.verdict && (subject == kOutcome || turn.next.kept);
   return turn.verdict && (subject == kRound ? turn.reference == nullptr : turn.verdict->is(Verdict::kSafe));
@@ -133,9 +141,11 @@ std::shared_ptr<const Stage> prepared(std::shared_ptr<const Stage> stage, Turn& 
 }  // namespace
 
 std::shared_ptr<const Stage> follow(Turn& turn) {
+  bool has_ended = false;
   for (const Rule& rule : kRules) {
-    const Move move = has_subject(turn, rule.subject) ? rule.apply(turn) : Move::kPass;
-    if (move == Move::kEnd) break;
+    const Move move = has_subject(turn, rule.subject, has_ended) ? rule.apply(turn) : Move::kPass;
+    has_ended |= move == Move::kEnd;
+    if (move == Move::kDone) return nullptr;
     if (move == Move::kAgain) return follow(turn);
     if (move == Move::kGoOn) return prepared(stage_with(turn.stage, std::move(turn.next)), turn);
     if (move == Move::kAlone) {
@@ -145,11 +155,7 @@ std::shared_ptr<const Stage> follow(Turn& turn) {
       return stage_with(turn.stage, std::move(same));
     }
   }
-  if (end_any_length(turn) == Move::kGoOn) {
-    turn.verdict.reset();
-    return prepared(stage_with(turn.stage, std::move(turn.next)), turn);
-  }
-  if (!turn.has_ended_before) turn.verdict = turn.stage.concluded(std::move(turn.verdict.value()));
+  turn.verdict = turn.stage.concluded(std::move(turn.verdict.value()));
   return nullptr;
 }
 

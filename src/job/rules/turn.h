@@ -18,7 +18,8 @@ enum class Move : uint8_t {
   kGoOn,   // The search that follows from Turn::next is due.
   kAlone,  // The rule would search for long, and so is a step of the job by itself.
   kAgain,  // It has made that search, whose outcome now goes through the rules in place of the last.
-  kEnd,    // Turn::verdict is the job's.
+  kEnd,    // No search can add to Turn::verdict.
+  kDone,   // That is the job's, and is concluded.
 };
 
 struct Turn {
@@ -47,7 +48,6 @@ struct Turn {
   std::optional<JobVerdict> verdict;  // Of the round, and at last of the job.
   bool maybe_stuck = false;           // These two are as in Round::Ends.
   bool speaks_for_larger = false;
-  bool has_ended_before = false;
 
   Move end(JobVerdict last) {
     verdict = std::move(last);
@@ -123,6 +123,10 @@ void begin_hunt(Turn& turn);
 bool needs_long_hunt(const Stage& stage);
 void begin_long_hunt(Turn& turn);
 Move end_hunt(Turn& turn);
+bool needs_fixed_length(const Stage& stage);
+void begin_fixed_length(Turn& turn);
+bool has_hunted_fixed_length(const Stage& stage);
+void leave_fixed_length(Turn& turn);
 
 // inducing.cc
 bool needs_induction(const Stage& stage);
@@ -140,6 +144,10 @@ bool needs_pilot(const Stage& stage);
 void fly_pilot(Turn& turn);
 bool needs_weighing(const Stage& stage);
 void weigh_marks(Turn& turn);
+bool needs_widths(const Stage& stage);
+void measure_widths(Turn& turn);
+bool needs_price(const Stage& stage);
+void price_states(Turn& turn);
 
 }  // namespace rules
 }  // namespace ringcheck

@@ -93,14 +93,7 @@ std::string length_that_may_be_any(const Program& written, const Sizes& sizes) {
     return size.first.starts_with(kSettingPrefix) ? 0 : size.second;
   };
   const std::string& name = std::ranges::max_element(sizes, {}, size_of)->first;
-  Variant variant = written.variant;
-  variant.defines[name] = kAnyLength;
-  try {
-    build_program(variant);
-    return name;
-  } catch (const InputError&) {
-    return "";
-  }
+  return program_at_any_length(written, name) ? name : "";
 }
 
 struct CountedCopy {

@@ -19,15 +19,18 @@ Type values_of(const Program& program, ExprId id) {
 SequenceCells::SequenceCells(const Program& program)
     : first_stream_(program.arrays.size()), first_end_(first_stream_ + program.streams.size()) {
   for (const Array& array : program.arrays) {
+    kinds_[parents_.size()] = kind_of_record(array.type.notation);
     parents_.push_back(array.type.sequence == kNone ? kNone : parents_.size());
   }
   for (const Stream& stream : program.streams) {
+    kinds_[parents_.size()] = kNumbers;
     parents_.push_back(stream.sequence == kNone ? kNone : parents_.size());
   }
   parents_.resize(notices_at(program.ends()), kNone);
   for (const Thread& thread : program.threads) {
     first_variable_.push_back(parents_.size());
     for (const Variable& variable : thread.variables) {
+      if (variable.type.sequence != kNone) kinds_[parents_.size()] = kind_of_record(variable.type.notation);
       parents_.push_back(variable.type.sequence == kNone || is_small(variable.type) ? kNone
                                                                                     : parents_.size());
     }
@@ -50,6 +53,8 @@ bool SequenceCells::carries(const Program& program, uint32_t thread, ExprId id) 
   const auto does = [&](ExprId operand) { return carries(program, thread, operand); };
   switch (expr.op) {
     case Op::kLength:
+    case Op::kPack:
+    case Op::kCountOf:
       return true;
     case Op::kVar:
       return variable(thread, expr.value) != kNone;
@@ -116,9 +121,20 @@ Cell SequenceCells::join(Cell one, Cell other) {
   return parents_[root_of(one)] = root_of(other);
 }
 
+bool SequenceCells::equate(Kind one, Kind other) {
+  for (Kind* kind : {&one, &other}) {
+    while (kinds_.contains(*kind)) *kind = kinds_[*kind];
+  }
+  const auto [least, greatest] = std::minmax(one, other);
+  if (least == greatest || greatest == kNone) return true;
+  if (least >= parents_.size()) return false;
+  kinds_[least] = greatest;
+  return true;
+}
+
 // Each class has a length of its own, and a counter that is never compared with a stream's messages could
 // then end long before them. So all that has no stream joins the first class.
-uint32_t SequenceCells::number_classes() {
+uint32_t SequenceCells::number_classes(bool all_in_one) {
   classes_.assign(parents_.size(), kNone);
   uint32_t count = 0;
   for (Cell cell = first_stream_; cell < first_end_; ++cell) {
@@ -129,7 +145,7 @@ uint32_t SequenceCells::number_classes() {
   for (Cell cell = 0; cell < parents_.size(); ++cell) {
     if (parents_[cell] != kNone) {
       const uint32_t found = classes_[root_of(cell)];
-      classes_[cell] = found == kNone ? 0 : found;
+      classes_[cell] = found == kNone || all_in_one ? 0 : found;
     }
   }
   return std::max(count, 1U);

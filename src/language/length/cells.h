@@ -2,6 +2,7 @@
 // ids. This finds those that hold sequences, and keeps their classes.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "language/program.h"
@@ -15,6 +16,17 @@ bool is_small(const Type& range);
 Type values_of(const Program& program, ExprId id);
 
 using Cell = uint32_t;
+
+// What a cell or an expression holds: numbers, one kind of record with a count, or the same as some cell.
+// kNone stands for 0, which fits all.
+using Kind = uint32_t;
+inline constexpr Kind kNumbers = kNone - 1;
+inline Kind kind_of_plain(const Type& values) {
+  return values.low == 0 && values.high == 0 ? kNone : kNumbers;
+}
+inline Kind kind_of_record(uint32_t notation) {
+  return notation == kNone ? kNumbers : kNumbers - 1 - notation;
+}
 
 class SequenceCells {
  public:
@@ -35,8 +47,11 @@ class SequenceCells {
   // Gives one of the two. Either may be kNone.
   Cell join(Cell one, Cell other);
 
-  // Call it once, after all joins. There is at least one class.
-  uint32_t number_classes();
+  // Notes that the two hold the same. False if they cannot.
+  bool equate(Kind one, Kind other);
+
+  // Call it once, after all joins. It gives how many there are before `all_in_one`, which is at least one.
+  uint32_t number_classes(bool all_in_one);
   uint32_t class_of(Cell cell) const { return cell == kNone ? kNone : classes_[cell]; }
 
  private:
@@ -51,6 +66,7 @@ class SequenceCells {
   std::vector<Cell> first_variable_;
   std::vector<Cell> parents_;  // kNone for a plain cell.
   std::vector<uint32_t> classes_;
+  std::map<Cell, Kind> kinds_;  // Each is greater than its cell.
 };
 
 }  // namespace ringcheck::language

@@ -34,6 +34,16 @@ std::optional<Program> program_at_length(const Program& program, int64_t length)
   }
 }
 
+std::optional<Program> program_at_any_length(const Program& program, const std::string& parameter) {
+  Variant variant = program.variant;
+  variant.defines[parameter] = kAnyLength;
+  try {
+    return build_program(variant);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 int64_t telling_length(const Program& program) {
   int64_t span = 0;
   for (const Sequence& sequence : program.sequences) span = std::max(span, sequence.reach + sequence.period);

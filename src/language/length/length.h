@@ -25,6 +25,9 @@ Variant at_length(const Program& program, int64_t length);
 // Its program. Nothing if `check` would refuse it, as when it breaks a `require`: that length is no variant.
 std::optional<Program> program_at_length(const Program& program, int64_t length);
 
+// The program with that parameter as `any`. Nothing if `check` would refuse that.
+std::optional<Program> program_at_any_length(const Program& program, const std::string& parameter);
+
 // A length at which all that the variant's own numbers tell apart can have happened once.
 int64_t telling_length(const Program& program);
 

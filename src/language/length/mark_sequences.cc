@@ -8,6 +8,7 @@
 #include "language/intervals.h"
 #include "language/length/shapes.h"
 #include "language/sequences.h"
+#include "language/tables/settings.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
@@ -48,8 +49,10 @@ class Marking {
         property.holds = shapes_.truth(property.holds);
       }
     }
-    program_.sequences.resize(cells_.number_classes(), Sequence(program_.sequences.front()));
-    program_.points.count += kDoubts * program_.sequences.size();
+    const bool has_one_class = program_.variant.defines.contains(std::string(kOneClassDefine));
+    const uint32_t classes = cells_.number_classes(has_one_class);
+    program_.sequences.resize(has_one_class ? 1 : classes, Sequence(program_.sequences.front()));
+    program_.points.count += kDoubts * classes;  // So that it has as many either way.
     shapes_.finish();
     mark_cells();
   }
@@ -78,7 +81,9 @@ class Marking {
     Cell counts = kNone;
     bool is_plain = false;
     for (const uint32_t id : at.pick.ids) {
-      counts = cells_.join(counts, cell_of(id));
+      shapes_.equate(counts, cell_of(id), at.where);
+      cells_.join(counts, cell_of(id));
+      counts = std::min(counts, cell_of(id));
       is_plain = is_plain || cell_of(id) == kNone;
     }
     take(operand, is_plain ? shapes_.plain_among(operand, counts) : shapes_.stored(operand, counts));
@@ -89,6 +94,7 @@ class Marking {
     if (number == kNone) {
       return;
     }
+    shapes_.equate(variable(number), from == kNone ? kind_of_plain(values) : from, at.where);
     if (from == kNone) {
       return shapes_.check_terms({.cell = variable(number), .terms = values}, at.where);
     }
@@ -107,6 +113,7 @@ class Marking {
       case Code::kAssign:
         return store(at.value, variable(at.variable));
       case Code::kAny:
+        shapes_.equate(variable(at.variable), kNumbers, at.where);
         store(at.last, variable(at.variable));
         return store(at.value, variable(at.variable));
       case Code::kEvaluate:
@@ -191,6 +198,7 @@ class Marking {
       shapes_.refuse(at.where, "this copies between two words, and the type of only one of them ends at it");
     }
     cells_.join(remote, words(post.local));
+    shapes_.equate(remote, words(post.local), at.where);
     for (ExprId& value : post.values) {
       if (post.verb == Verb::kFetchAdd) {
         take(value, shapes_.addend(value, remote));
@@ -204,7 +212,7 @@ class Marking {
 
   void mark(Type& type, Cell cell) const {
     type.sequence = cells_.class_of(cell);
-    type.high = cell == kNone ? type.high : kWidest;
+    type.high = cell == kNone ? type.high : shapes_.widest();
   }
 
   void mark_cells() {

@@ -38,6 +38,7 @@ void Shapes::refuse(Location where, std::string_view why) const {
 Shape Shapes::emit(Expr expr, Shape shape) {
   if (!shape.is_wide()) {
     shape.terms = expr.range;
+    shape.kind = kind_of_plain(expr.range);
   }
   check_terms(shape, expr.where);
   shape.id = program_.exprs.size();
@@ -48,6 +49,17 @@ Shape Shapes::emit(Expr expr, Shape shape) {
 
 Shape Shapes::constant(int64_t value, Location where) {
   return emit({.value = value, .range = {value, value}, .where = where});
+}
+
+void Shapes::equate(Kind one, Kind other, Location where) {
+  if (!cells_.equate(one, other)) {
+    refuse(where, "a record with a count meets a number or another record here; use its fields");
+  }
+}
+
+Shape Shapes::number(const Shape& shape) {
+  if (shape.id != kNone) equate(shape.kind, kNumbers, where_is(shape));
+  return shape;
 }
 
 void Shapes::check_terms(const Shape& shape, Location where) const {
@@ -81,7 +93,7 @@ Shape Shapes::near(const Shape& shape) {
   if (!shape.is_wide()) {
     return shape;
   }
-  const Type values = values_of(program_, shape.id);
+  const Type values = values_of(program_, number(shape).id);
   if (shape.is_open() && !is_small(values)) {
     refuse(where_is(shape), "this grows with it, and a small number is needed here");
   }
@@ -160,6 +172,11 @@ Shape Shapes::either(const Shape& a, const Shape& b) {
 }
 
 Shape Shapes::check_range(Expr expr) {
+  if (expr.op == Op::kFit && is_counted_record(expr.range)) {
+    const Shape record = value_or_record(expr.a);
+    equate(record.kind, kind_of_record(expr.range.notation), expr.where);
+    return record;
+  }
   if (expr.op == Op::kIndex || expr.range.sequence == kNone) {
     Shape a = value(expr.a);
     if (expr.op == Op::kFit && a.is_wide() && expr.range.high > kMostPlain) {
@@ -177,6 +194,7 @@ Shape Shapes::check_range(Expr expr) {
   expr.a = a.id;
   a.cell = a.is_wide() ? a.cell : cells_.add();
   a.added = 1;
+  a.kind = kNumbers;
   Shape to_end = a;
   to_end.terms = join(range_of(Op::kSub, a.terms, {expr.range.excess, expr.range.excess}, {}),
                       range_of(Op::kSub, a.terms, {expr.range.low, expr.range.low}, {}));
@@ -202,8 +220,14 @@ Shape Shapes::arithmetic(Expr expr) {
 }
 
 Shape Shapes::comparison(Expr expr) {
-  Shape a = value(expr.a);
-  Shape b = value(expr.b);
+  Shape a = value_or_record(expr.a);
+  Shape b = value_or_record(expr.b);
+  if (expr.op == Op::kEq || expr.op == Op::kNe) {
+    equate(a.kind, b.kind, expr.where);
+  } else {
+    number(a);
+    number(b);
+  }
   tell_apart(sum(Op::kSub, a, b, expr.where), {}, expr.where);
   expr.a = a.id;
   expr.b = b.id;
@@ -223,7 +247,7 @@ Shape Shapes::reduction(Expr expr) {
   if (expr.op == Op::kBitAnd && old_[expr.a].op == Op::kConst && shape_of(expr.b).is_wide()) {
     std::swap(expr.a, expr.b);
   }
-  Shape a = shape_of(expr.a);
+  Shape a = number(shape_of(expr.a));
   if (a.is_wide() && expr.op == Op::kMod && old_[expr.b].op == Op::kCond) {
     // A choice of moduli becomes a choice of remainders. Each repeats the operand, so nested ones multiply.
     size_t parts = 0;
@@ -262,6 +286,24 @@ Shape Shapes::reduction(Expr expr) {
   return emit(std::move(expr), a);
 }
 
+// kPack, kCountOf or kTagOf.
+Shape Shapes::packing(Expr expr) {
+  const Kind record = kind_of_record(expr.value);
+  Shape a = expr.op == Op::kPack ? sequence(value(expr.a)) : value_or_record(expr.a);
+  expr.a = a.id;
+  if (expr.op != Op::kPack) {
+    equate(a.kind, record, expr.where);
+    a.kind = kNumbers;
+    const bool is_wide = expr.op == Op::kCountOf && a.is_wide();
+    return emit(std::move(expr), is_wide ? a : Shape());
+  }
+  expr.b = plain(expr.b);
+  a.cell = a.is_wide() ? a.cell : cells_.add();
+  a.added = 1;
+  a.kind = record;
+  return emit(std::move(expr), a);
+}
+
 Shape Shapes::rewrite(Expr expr) {
   switch (expr.op) {
     case Op::kConst:
@@ -272,11 +314,15 @@ Shape Shapes::rewrite(Expr expr) {
     case Op::kWord: {
       const Cell cell = expr.op == Op::kVar ? cells_.variable(thread_, expr.value) : cells_.array(expr.value);
       expr.a = plain(expr.a);
-      return emit(std::move(expr), {.cell = cell, .added = cell == kNone ? 0 : 1});
+      return emit(std::move(expr), {.cell = cell, .added = cell == kNone ? 0 : 1, .kind = cell});
     }
     case Op::kIndex:
     case Op::kFit:
       return check_range(std::move(expr));
+    case Op::kPack:
+    case Op::kCountOf:
+    case Op::kTagOf:
+      return packing(std::move(expr));
     case Op::kNeg: {
       const Shape a = value(expr.a);
       expr.a = a.id;
@@ -308,11 +354,14 @@ Shape Shapes::rewrite(Expr expr) {
       return emit(std::move(expr));
     case Op::kCond: {
       expr.a = truth(expr.a);
-      const Shape b = value(expr.b);
-      const Shape c = value(expr.c);
+      const Shape b = value_or_record(expr.b);
+      const Shape c = value_or_record(expr.c);
+      equate(b.kind, c.kind, expr.where);
       expr.b = b.id;
       expr.c = c.id;
-      return emit(std::move(expr), either(b, c));
+      Shape result = either(b, c);
+      result.kind = std::min(b.kind, c.kind);
+      return emit(std::move(expr), result);
     }
     case Op::kMul:
       for (const auto& [one, other] : {std::pair(expr.a, expr.b), std::pair(expr.b, expr.a)}) {
@@ -328,9 +377,12 @@ Shape Shapes::rewrite(Expr expr) {
       for (ExprId* operand : {&expr.a, &expr.b}) {
         const Shape shape = value(*operand);
         if (shape.is_wide()) {
-          refuse(expr.where,
-                 "this multiplies a count or works on its bits; a count can be compared, moved by a small "
-                 "number, or reduced by '%'");
+          refuse(
+              expr.where,
+              fmt::format("this multiplies a count or works on its bits; a count can be compared, moved by a "
+                          "small number, reduced by '%', or kept beside a tag in a record: declare 'struct "
+                          "Tail {{ era: 0..1; sent: 0..{}; }}', and write 'Tail(era = e, sent = n)'",
+                          length_name(program_)));
         }
         *operand = shape.id;
       }
@@ -352,7 +404,7 @@ Shape Shapes::shape_of(ExprId id) {
   return shapes_[id] = stays_small ? near(shape) : shape;
 }
 
-Shape Shapes::value(ExprId id) {
+Shape Shapes::value_or_record(ExprId id) {
   const Shape shape = shape_of(id);
   if (shape.divisor != 0) {
     refuse(where_is(shape), "this divides a count, and no '%' reduces the result at once");
@@ -364,7 +416,8 @@ ExprId Shapes::stored(ExprId id, Cell cell) {
   if (cell == kNone || id == kNone) {
     return plain(id);
   }
-  Shape shape = sequence(value(id));
+  Shape shape = sequence(value_or_record(id));
+  equate(shape.kind, cell, where_is(shape));
   if (!shape.is_open()) {
     tell_apart(shape, {}, where_is(shape));
   }
@@ -376,6 +429,7 @@ ExprId Shapes::stored(ExprId id, Cell cell) {
 ExprId Shapes::plain_among(ExprId id, Cell cell) {
   Shape shape = near(value(id));
   if (id != kNone) {
+    equate(shape.kind, cell, where_is(shape));
     shape.cell = cell;
     check_terms(shape, where_is(shape));
   }
@@ -383,7 +437,7 @@ ExprId Shapes::plain_among(ExprId id, Cell cell) {
 }
 
 ExprId Shapes::fitted(ExprId id, const Type& type) {
-  const Shape shape = type.wraps ? shape_of(id) : value(id);
+  const Shape shape = type.wraps ? number(shape_of(id)) : value(id);
   if (type.wraps && shape.is_wide()) {
     reduce(shape, type.high + 1, where_is(shape));
   } else {
@@ -397,6 +451,7 @@ ExprId Shapes::addend(ExprId id, Cell cell) {
   if (shape.is_wide() && !is_difference(shape)) {
     refuse(where_is(shape), "an atomic adds a count here, and not a small number");
   }
+  equate(cell, kNumbers, where_is(shape));
   shape = near(shape);
   shape.cell = cell;
   tell_apart(shape, {}, where_is(shape));
@@ -413,12 +468,13 @@ void Shapes::finish() {
                                        kMostPeriod));
     }
   }
+  const int64_t high = widest();
   for (ExprId id = 0; id < program_.exprs.size(); ++id) {
     Expr& expr = program_.exprs[id];
     expr.range.sequence = cells_.class_of(cell_of_[id]);
     if (expr.range.sequence != kNone) {
       expr.range.low = std::clamp(expr.range.low, -kWidest, kMostPlain);
-      expr.range.high = kWidest;
+      expr.range.high = high;
     }
   }
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "language/length/cells.h"
+#include "language/sequences.h"
 
 namespace ringcheck::language {
 
@@ -21,6 +22,7 @@ struct Shape {
   Type terms;                     // The sum of its plain terms, apart from
   int nears = 0;                  // so many kNear.
   int64_t divisor = 0;  // If it is not 0, this is a wide value divided by so much, plus a plain one.
+  Kind kind = kNumbers;
 
   bool is_wide() const { return cell != kNone; }
   bool is_open() const { return adds_length || subtracts_length; }
@@ -50,6 +52,11 @@ class Shapes {
   // Once the classes are numbered: marks the expressions, and fills Program::sequences.
   void finish();
 
+  // Where each wide range ends.
+  int64_t widest() const { return widest_; }
+
+  // Refuses two that must hold the same, and do not.
+  void equate(Kind one, Kind other, Location where);
   // Refuses plain terms that native code would take for a count of another level.
   void check_terms(const Shape& shape, Location where) const;
   [[noreturn]] void refuse(Location where, std::string_view why) const;
@@ -63,12 +70,15 @@ class Shapes {
   };
 
   Shape shape_of(ExprId id);
-  Shape value(ExprId id);  // Refuses a quotient.
+  Shape value_or_record(ExprId id);  // Refuses a quotient.
+  Shape value(ExprId id) { return number(value_or_record(id)); }
+  Shape number(const Shape& shape);  // Refuses a record.
   Shape rewrite(Expr expr);
   Shape check_range(Expr expr);
   Shape arithmetic(Expr expr);
   Shape comparison(Expr expr);
   Shape reduction(Expr expr);
+  Shape packing(Expr expr);
 
   Shape emit(Expr expr, Shape shape = {});
   Shape constant(int64_t value, Location where);
@@ -83,6 +93,7 @@ class Shapes {
 
   Program& program_;
   SequenceCells& cells_;
+  const int64_t widest_ = kWidest + std::max<int64_t>(most_tags(program_) - 1, 0) * kTagUnit;
   std::vector<Expr> old_;
   std::map<ExprId, Shape> shapes_;  // Of the old expressions.
   std::vector<Cell> cell_of_;       // Of the new ones.

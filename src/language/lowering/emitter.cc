@@ -75,6 +75,14 @@ ExprId Emitter::written_operation(Op op, Location where, ExprId a, ExprId b, Exp
   return result;
 }
 
+ExprId Emitter::pack(uint32_t record, ExprId digit, ExprId tag, Location where) {
+  return add({.op = Op::kPack, .value = record, .a = digit, .b = tag, .where = where});
+}
+
+ExprId Emitter::part_of(Op op, uint32_t record, ExprId whole, Location where) {
+  return constant_of(whole) == 0 ? whole : add({.op = op, .value = record, .a = whole, .where = where});
+}
+
 ExprId Emitter::truth(ExprId value, Location where) {
   return operation(Op::kNe, where, value, constant(0, where));
 }

@@ -23,6 +23,9 @@ class Emitter {
   ExprId operation(Op op, Location where, ExprId a, ExprId b = kNone, ExprId c = kNone);
   // Likewise, for an operator that the text has.
   ExprId written_operation(Op op, Location where, ExprId a, ExprId b = kNone, ExprId c = kNone);
+  // For that notation. `op` is kCountOf or kTagOf.
+  ExprId pack(uint32_t record, ExprId digit, ExprId tag, Location where);
+  ExprId part_of(Op op, uint32_t record, ExprId whole, Location where);
   ExprId truth(ExprId value, Location where);
   // `subject` says in a range violation what was indexed or stored to.
   ExprId checked_index(ExprId index, uint32_t size, std::string subject, Location where);

@@ -13,6 +13,7 @@
 #include "language/families.h"
 #include "language/lowering/lower_crashes.h"
 #include "language/lowering/lower_signals.h"
+#include "language/sequences.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -248,6 +249,10 @@ class Declarations {
     if (!initial) {
       refuse(binding.value->where, "{} does not fit '{}', which holds {}", given, array.name,
              to_string(array.type));
+    }
+    if (is_counted_record(array.type) && given != 0) {
+      refuse(binding.value->where, "{} cannot be 'any', because this number stands for a record with a count",
+             builder_.length.name);
     }
     if (array.type.sequence != kNone) {
       builder_.length.is_at_most({given}, {array.type.excess, 1}, binding.name.where);

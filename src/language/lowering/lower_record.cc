@@ -47,8 +47,13 @@ ExprId Lowering::field_value(ExprId record, const Field& field, Location where) 
       known != fields_of_.end() && known->second.contains(&field)) {
     return known->second.at(&field);
   }
-  const ExprId shifted = out_.operation(Op::kDiv, where, record, out_.constant(field.stride, where));
-  const ExprId digit = out_.operation(Op::kMod, where, shifted, out_.constant(field.values(), where));
+  ExprId digit = record;
+  if (field.packed != kNone)
+    digit = out_.part_of(field.is_count() ? Op::kCountOf : Op::kTagOf, field.packed, record, where);
+  if (!field.is_count()) {
+    const ExprId shifted = out_.operation(Op::kDiv, where, digit, out_.constant(field.stride, where));
+    digit = out_.operation(Op::kMod, where, shifted, out_.constant(field.values(), where));
+  }
   return out_.operation(Op::kAdd, where, digit, out_.constant(field.type.low, where));
 }
 
@@ -63,7 +68,20 @@ ExprId Lowering::fitted_field(ExprId value, const Field& field, Location where) 
 
 ExprId Lowering::field_share(ExprId fitted, const Field& field, Location where) {
   const ExprId digit = out_.operation(Op::kSub, where, fitted, out_.constant(field.type.low, where));
-  return out_.operation(Op::kMul, where, digit, out_.constant(field.stride, where));
+  return field.is_count() ? digit
+                          : out_.operation(Op::kMul, where, digit, out_.constant(field.stride, where));
+}
+
+ExprId Lowering::with_field(ExprId record, ExprId fitted, const Field& field, Location where) {
+  const ExprId share = field_share(fitted, field, where);
+  if (field.packed == kNone) return out_.operation(Op::kAdd, where, record, share);
+  const Expr so_far = builder_.program.exprs[record];
+  const bool is_open = so_far.op == Op::kPack;
+  const ExprId digit = is_open ? so_far.a : out_.part_of(Op::kCountOf, field.packed, record, where);
+  const ExprId tag = is_open ? so_far.b : out_.part_of(Op::kTagOf, field.packed, record, where);
+  return field.is_count()
+             ? out_.pack(field.packed, share, tag, where)
+             : out_.pack(field.packed, digit, out_.operation(Op::kAdd, where, tag, share), where);
 }
 
 ExprId Lowering::make_record(const Record& record, const Node& call) {
@@ -74,7 +92,7 @@ ExprId Lowering::make_record(const Record& record, const Node& call) {
       sum = out_.keep(sum, sets_variable(*given));
     }
     fields[field] = fitted_field(value(*given), *field, given->where);
-    sum = out_.operation(Op::kAdd, call.where, sum, field_share(fields[field], *field, given->where));
+    sum = with_field(sum, fields[field], *field, given->where);
   }
   if (is_apart()) {
     for (const Field& field : record.fields) {
@@ -120,8 +138,7 @@ Lowering::Picked Lowering::pick_record(const Record& record, const Node& node, E
   } else if (node.kind != Node::kOperator) {
     picked = {out_.constant(0, where), fields_of_arm(record, node, runs)};
     for (const Field& field : record.fields) {
-      picked.whole =
-          out_.operation(Op::kAdd, where, picked.whole, field_share(picked.fields[&field], field, where));
+      picked.whole = with_field(picked.whole, picked.fields[&field], field, where);
     }
   } else {
     const ExprId holds = only_if(runs, [&] { return out_.truth(value(node.children[0]), where); }, where);
@@ -213,6 +230,12 @@ void Lowering::assign_field(const Field& field, const Statement& statement) {
   if (whole == kNone || may_change ||
       (place.symbol->kind == Symbol::kWord && !builder_.program.old.field_updates_load_once)) {
     whole = read(place, target.where);
+  }
+  if (field.packed != kNone) {
+    ExprId changed = out_.constant(0, where);
+    for (const Field& each : place.symbol->record->fields)
+      changed = with_field(changed, &each == &field ? result : field_value(whole, each, where), each, where);
+    return store(place, changed, target.name, where);
   }
   const ExprId below = out_.operation(Op::kMod, where, whole, out_.constant(field.stride, where));
   const ExprId next_stride = out_.constant(field.stride * field.values(), where);

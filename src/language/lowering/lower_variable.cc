@@ -10,9 +10,10 @@ void Lowering::add_variable(Symbol& symbol, const std::string& name) {
     return;
   }
   for (const Field& field : symbol.record->fields) {
-    out_.variable(name.empty() ? name : name + "." + field.name,
-                  {.low = field.type.low, .high = field.type.high, .notation = field.type.notation},
-                  elements_of(symbol.shape));
+    Type type = field.type;
+    type.wraps = false;
+    type.mod = kNone;
+    out_.variable(name.empty() ? name : name + "." + field.name, type, elements_of(symbol.shape));
   }
 }
 
@@ -29,7 +30,7 @@ ExprId Lowering::read_variable(const Place& place, Location where) {
   for (const Field& field : symbol.record->fields) {
     const ExprId value = read_element(symbol.id + fields.size(), place.index, where);
     fields[&field] = value;
-    sum = out_.operation(Op::kAdd, where, sum, field_share(value, field, where));
+    sum = with_field(sum, value, field, where);
   }
   fields_of_[sum] = std::move(fields);
   return sum;

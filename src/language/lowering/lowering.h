@@ -124,6 +124,8 @@ class Lowering {
   ExprId field_value(ExprId record, const Field& field, Location where);
   ExprId fitted_field(ExprId value, const Field& field, Location where);
   ExprId field_share(ExprId fitted, const Field& field, Location where);  // Its part of the record's value.
+  // `record` is 0, or what this has given for other fields.
+  ExprId with_field(ExprId record, ExprId fitted, const Field& field, Location where);
   ExprId make_record(const Record& record, const Node& call);
   // A `?:` between records, where values are apart. In an arm, nothing is evaluated unless it `runs`.
   const Record* record_in(const Node& node);  // Null unless a field of its value can be apart.

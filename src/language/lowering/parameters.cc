@@ -39,7 +39,7 @@ void check_setting_define(const std::string& name) {
   };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
-  if (name == kWrapDefine) return;
+  if (name == kWrapDefine || name == kOneClassDefine) return;
   const auto names_pair = [&](const auto& row) {
     return name.starts_with(fmt::format("{}{}.", kSettingPrefix, row.name));
   };

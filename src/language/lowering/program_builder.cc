@@ -125,6 +125,10 @@ Linear ProgramBuilder::fold(const Node& node, const Scope& scope, bool live) {
         refuse(given->where, "{} does not fit '{}', which holds {}", value, field->name,
                to_string(field->type));
       }
+      if (field->packed != kNone && fitted != field->type.low && live) {
+        refuse(given->where, "{} cannot be 'any', because this constant is a record with a count",
+               length.name);
+      }
       packed += (fitted.value_or(field->type.low) - field->type.low) * field->stride;
     }
     return {packed};
@@ -197,7 +201,7 @@ Type ProgramBuilder::type(const TypeSyntax& syntax, const Scope& scope) {
         return symbol->type;
       }
       if (const Record* record = record_of(syntax, scope)) {
-        return {.high = record->values - 1, .notation = record->notation};
+        return record->type();
       }
       if (passed_by_name(syntax, scope)) {
         refuse(name.where, "only a routine's parameter can have the type {}", name.text);

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "language/lowering/program_builder.h"
+#include "language/sequences.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -40,6 +41,15 @@ const Field& Record::field(const Name& wanted) const {
   return *found;
 }
 
+Type Record::type() const {
+  const auto count = std::ranges::find_if(fields, &Field::is_count);
+  if (count == fields.end()) return {.high = values - 1, .notation = notation};
+  return {.high = limits::kLongestLength,
+          .sequence = count->type.sequence,
+          .excess = static_cast<int32_t>(std::min<int64_t>(count->type.excess - count->type.low, 0)),
+          .notation = notation};
+}
+
 void declare_record(ProgramBuilder& builder, const Declaration& declaration) {
   check_callable_name(declaration.name, Symbol::kRecord);
   Record& record = builder.records.emplace_back(Record{declaration.name.text});
@@ -55,11 +65,7 @@ void declare_record(ProgramBuilder& builder, const Declaration& declaration) {
     }
     const Type type =
         builder.stored_type(*binding.type, builder.globals, record.name + "." + binding.name.text);
-    if (type.sequence != kNone) {
-      refuse(binding.type->where, "{} cannot be 'any', because a field's type ends at it",
-             builder.length.name);
-    }
-    const __int128 values = (__int128{type.high} - type.low + 1) * record.values;
+    const __int128 values = (type.sequence != kNone ? 1 : __int128{type.high} - type.low + 1) * record.values;
     if (values > int64_t{1} << kRecordBits) {
       refuse(binding.name.where, "'{}' takes '{}' past the limit of {} bits", binding.name.text, record.name,
              kRecordBits);
@@ -69,6 +75,13 @@ void declare_record(ProgramBuilder& builder, const Declaration& declaration) {
     notation.fields.emplace_back(binding.name.text, type);
   }
   record.notation = builder.program.notations.size();
+  const int64_t counts = std::ranges::count_if(record.fields, &Field::is_count);
+  if (counts > 1 || (counts == 1 && record.values > kMostTags)) {
+    refuse(declaration.name.where, "{} cannot be 'any', because '{}' has {}", builder.length.name,
+           record.name,
+           counts > 1 ? "more than one count" : "a count beside more than 24 bits of other fields");
+  }
+  for (Field& field : record.fields) field.packed = counts == 0 ? kNone : record.notation;
   builder.program.notations.push_back(std::move(notation));
   builder.globals.declare(declaration.name, {.kind = Symbol::kRecord, .record = &record});
 }

@@ -1,5 +1,6 @@
 // A record is one integer, whose digits in a mixed radix are its fields. So it fits wherever a value does,
-// and no engine knows of it. Each function may throw SourceError.
+// and no engine knows of it, unless it has a count of a length of `any`: see language/sequences.h. Each
+// function may throw SourceError.
 #pragma once
 
 #include <functional>
@@ -16,17 +17,20 @@ class ProgramBuilder;
 struct Field {
   std::string name;
   Type type;
-  int64_t stride = 1;  // It adds (value - type.low) * stride to the record.
+  int64_t stride = 1;       // It adds (value - type.low) * stride to the record, or to its tag.
+  uint32_t packed = kNone;  // The notation of its record, if that has a count.
 
+  bool is_count() const { return type.sequence != kNone; }
   int64_t values() const { return type.high - type.low + 1; }
 };
 
 struct Record {
   std::string name;
   std::vector<Field> fields;
-  int64_t values = 1;
+  int64_t values = 1;  // Less its count.
   uint32_t notation = kNone;
 
+  Type type() const;
   const Field& field(const Name& wanted) const;
 };
 

@@ -49,7 +49,7 @@ class Folder {
   }
   bool is_flag(ExprId id) const { return contains({0, 1}, range(id)); }
 
-  // Whether it is at most a length of `any` plus `excess`, whatever that length is.
+  // Whether it is at most a length of `any` plus `excess`, whatever that length is. No record is.
   bool ends_by(ExprId id, int64_t excess) const {
     const Expr& expr = program_.exprs[id];
     if (expr.range.high <= 1 + excess) {
@@ -59,7 +59,8 @@ class Folder {
         expr.range.low > INT64_MIN) {
       return ends_by(expr.a, excess - range(expr.b).high);
     }
-    return expr.op == Op::kVar && expr.range.sequence != kNone && expr.range.excess <= excess;
+    return expr.op == Op::kVar && expr.range.sequence != kNone && expr.range.notation == kNone &&
+           expr.range.excess <= excess;
   }
 
   // The operand that the expression always equals, if there is one and the others cannot fail.

@@ -16,6 +16,8 @@ namespace ringcheck {
 inline constexpr std::string_view kSettingPrefix = "fabric.";
 // Only -D has it. See passes/near_wrap.cc.
 inline constexpr std::string_view kWrapDefine = "fabric.wrap";
+// Likewise. Under `any`, all counts are then of one class. See job/length/plan.cc.
+inline constexpr std::string_view kOneClassDefine = "fabric.one_class";
 inline constexpr int64_t kLeastWideModulus = 1 << 16;
 
 // Takes out each `-D fabric.NAME.PAIR` that would overrule a new value of `setting` for all queue pairs.
@@ -37,6 +39,7 @@ struct Weaker {
     kLoadsOrStores,
     kFaults,
     kDeaths,
+    kClosesOfDead,
     kResets,
     kPosts,
     kWrites,
@@ -115,6 +118,11 @@ inline constexpr std::array kFabricSettings = {
     Fabric{.name = "crashes", .field = kField<&Program::crashes>, .low = 0, .high = limits::kFaults, .reported_if_zero = false},
     Fabric{.name = "dead_adapter", .field = kField<&Program::dead_adapters_flush>, .kind = Fabric::kChoice, .first_fallback = kAlways<1>, .changed_after = 2, .choices = {"silent", "flushes"}, .reported = false, .weaker = {Weaker::kDeaths, "silent",
            "with `dead_adapter = flushes`, an adapter that has died still gives every completion"}},
+    // `ignored` gains the runs in which a dead adapter goes on serving an end that was closed. Off, since no
+    // verb ends those runs, so a ring that takes its slots back after a death has no mend. Turn it on for a ring
+    // that claims to need no `close`. See journal/late-runs.md.
+    Fabric{.name = "dead_close", .field = kField<&Program::dead_adapters_ignore_close>, .kind = Fabric::kChoice, .choices = {"stops", "ignored"}, .reported = false, .weaker = {Weaker::kClosesOfDead, "ignored",
+           "with `dead_close = stops`, a dead adapter accepts nothing once its end is closed"}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},
     Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores, .stated = &Program::states_stores},
     // Gains a violation at each store to a word that the adapter may still read; its cost in states was not

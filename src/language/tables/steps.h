@@ -64,6 +64,7 @@ enum class StepKind : uint8_t {
                // it.
   kStopAdapter,  // One that has died loses what it has accepted, and accepts no more. It costs nothing more.
   kDenyOrphan,  // A responder denies a read that it had accepted, and that its requester no longer waits for.
+  kResendRead,  // The copy of an accepted read becomes such an orphan. It costs what a time-out would.
 };
 
 struct StepRow {
@@ -168,6 +169,8 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told = "stops|, and loses what it has accepted but not placed"};
     case kDenyOrphan: return {.name = "deny_orphan", .actor = kPeer, .words = kNoWords,
         .told = "denies a read on {qp} that it had accepted|, whose key is now wrong, and goes into error"};
+    case kResendRead: return {.name = "resend_read", .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told = "sends its reads on {qp} again|, though their replies will come"};
     case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
         .told = "takes {request} on {qp} for a duplicate|, because a reset has left its sequence number used"};
     case kCatchUp: return {.name = "catch_up", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
@@ -197,7 +200,7 @@ constexpr StepRow step_row(StepKind kind) {
   using enum Condition;
   using enum StepRow::Actor;
   using enum StepRow::Subject;
-  const Guards spend_loss = of(kTimeOutByLoss, kLosePacket, kLoseAcknowledgement);
+  const Guards spend_loss = of(kTimeOut, kTimeOutByLoss, kLosePacket, kLoseAcknowledgement);
   switch (kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
     case kCommitStore: return {.name = "commit_store", .actor = kAThread, .has_choices = true, .words = {0, Access::kOperand},
@@ -209,7 +212,7 @@ constexpr StepRow step_row(StepKind kind) {
     case kTransmit: return {.name = "transmit", .grain = StepRow::kOnlyLiteral, .subject = kNextToSend, .words = kNoWords,
         .enables = of(kFetch, kAccept, kOvertake, kAnswer, kAcknowledge, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement, kKillAdapter),
+        .enables = of(kTimeOut, kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement, kKillAdapter),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kAtomic: return {.name = "atomic", .grain = StepRow::kOnlyAction, .actor = kPeer, .subject = kOldestPacket};
@@ -218,7 +221,7 @@ constexpr StepRow step_row(StepKind kind) {
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
-        .words = {Access::kSampled, 0}, .enables = of(kAccept, kAnswer, kAcknowledge, kLoseAcknowledgement), .disables = of(),
+        .words = {Access::kSampled, 0}, .enables = of(kAccept, kAnswer, kAcknowledge, kLoseAcknowledgement), .disables = of(kTimeOut),
         .told = "finds all before {request} on {qp} visible",
         .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
     case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
@@ -277,7 +280,7 @@ constexpr StepRow step_row(StepKind kind) {
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
     case kDatagramOutruns: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError: case kStopAdapter: case kDenyOrphan:
-    case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: case kCrash: case kWriteBack: return aftermath_row(kind);
+    case kResendRead: case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: case kCrash: case kWriteBack: return aftermath_row(kind);
   }
   return {};
 }
@@ -302,7 +305,7 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   switch (kind) {
     case kAcceptStale: case kAcceptCopy: case kDiscard: case kCatchUp: case kDeny: case kDenyOrphan: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
     case kLoseStale: case kExpire: return kVanish;
-    case kGetDenial: return kTimeOut;
+    case kGetDenial: case kResendRead: return kTimeOut;
     case kPieceAtRequester: return kFetch;
     case kRepeatWord: case kResendWord: return kOvertake;
     case kCompleteAny: case kLand: case kCompleteInError: case kOldAcknowledgement: return kAcknowledge;

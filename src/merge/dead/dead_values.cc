@@ -94,6 +94,7 @@
 #include "language/failures.h"
 #include "language/intervals.h"
 #include "language/traverse.h"
+#include "merge/dead/recent_prospects.h"
 #include "merge/phases.h"
 #include "merge/plan.h"
 
@@ -292,19 +293,22 @@ bool replaces_classes(const PassedValues& passed, std::vector<ValueClasses>& all
   return true;
 }
 
-void add_thread(const Plan& plan, const std::vector<Followed>& followed,
-                const std::vector<ValueSource>& sources, DeadValues& dead) {
-  const auto thread = static_cast<uint32_t>(dead.threads.size());
-  std::vector<ValueSource> small;
-  std::ranges::copy_if(sources, std::back_inserter(small), [](const ValueSource& source) {
-    return source.words == 1 && has_few_values(source.values, kMostValues);
-  });
-  dead.threads.push_back(
-      find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed, small, thread));
-  for (const ValueSource& source : sources) {
-    auto passed = can_be_left_behind(plan, source) ? find_passed_values(plan, thread, source) : std::nullopt;
-    if (passed && replaces_classes(*passed, dead.threads.back().classes)) {
-      dead.passed.push_back(std::move(*passed));
+void add_threads(const Plan& plan, const std::vector<Followed>& followed,
+                 const std::vector<std::vector<ValueSource>>& sources, DeadValues& dead) {
+  std::vector<std::vector<ValueSource>> small = sources;
+  for (std::vector<ValueSource>& of_thread : small) {
+    std::erase_if(of_thread, [](const ValueSource& source) {
+      return source.words != 1 || !has_few_values(source.values, kMostValues);
+    });
+  }
+  dead.threads = prospects_of_threads(plan, followed, small);
+  for (uint32_t thread = 0; thread < sources.size(); ++thread) {
+    for (const ValueSource& source : sources[thread]) {
+      auto passed =
+          can_be_left_behind(plan, source) ? find_passed_values(plan, thread, source) : std::nullopt;
+      if (passed && replaces_classes(*passed, dead.threads[thread].classes)) {
+        dead.passed.push_back(std::move(*passed));
+      }
     }
   }
 }
@@ -413,11 +417,14 @@ DeadValues::DeadValues(const Plan& plan) {
     followed.push_back(arrays[array] ? Followed::kPrivate : is_shared ? Followed::kShared : Followed::kNot);
   }
   const Phases phases(program);  // The least value of a class would not turn with a form.
+  std::vector<std::vector<ValueSource>> sources;
+  sources.reserve(program.threads.size());
+  for (const Thread& thread : program.threads)
+    sources.push_back(find_value_sources(plan, phases, only_loaded, thread));
+  add_threads(plan, followed, sources, *this);
   std::vector<int64_t> revocations(program.regions.size());
-  for (const Thread& thread : program.threads) {
-    add_thread(plan, followed, find_value_sources(plan, phases, only_loaded, thread), *this);
-    std::ranges::transform(revocations, threads.back().revocations, revocations.begin(), std::plus());
-  }
+  for (const Prospects& thread : threads)
+    std::ranges::transform(revocations, thread.revocations, revocations.begin(), std::plus());
   add_leftovers(plan, followed, *this);
   for (const int64_t most : revocations) {
     keys_rise.push_back(most < Region::kKeys);

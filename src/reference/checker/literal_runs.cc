@@ -14,9 +14,10 @@ std::optional<ViolationKind> run_literally(const Fabric& fabric, State state, co
                                            Observer* observer) {
   std::optional<std::pair<State, size_t>> first_idle;  // The first quiet state since the last progress.
   while (true) {
-    const bool quiet = fabric.quiet(state);
+    const bool is_done = fabric.done(state);
+    const bool quiet = (is_done || !first_idle) && fabric.quiet(state);  // It is dear to ask.
     std::optional<Violation> broken = fabric.broken_invariant(state);
-    broken = !broken && quiet && fabric.done(state) ? fabric.broken_final(state) : broken;
+    broken = !broken && quiet && is_done ? fabric.broken_final(state) : broken;
     if (broken) return broken->kind;
     if (quiet && !first_idle) first_idle.emplace(state, run.size());
     const std::optional<Step> step = choose(state);

@@ -18,6 +18,7 @@ constexpr uint64_t kWorkOfStatement = 10;
 constexpr uint64_t kWorkOfTerm = 1;
 constexpr uint64_t kMostStepsOfRun = 20'000;
 constexpr uint64_t kMostIdleSteps = 1'000;
+constexpr uint64_t kStepsBetweenWeighings = 16;  // Encoding a state takes about as long as a step does.
 
 // The reference checker takes this for a limit, and keeps what it has found.
 class WorkSpent : public InputError {
@@ -84,7 +85,8 @@ class WeightedChooser {
   std::optional<Step> choose(const State& state) {
     const bool is_done = steps_.fabric().done(state);
     if (++taken_ > kMostStepsOfRun || (is_done && ++idle_ > kMostIdleSteps)) return {};
-    steps_.charge(steps_.work_of_step(state));
+    if (taken_ % kStepsBetweenWeighings == 1) work_of_step_ = steps_.work_of_step(state);
+    steps_.charge(work_of_step_);
     std::optional<Step> chosen;
     uint64_t total = 0;
     for (const Step step : sample_steps(steps_.fabric(), state, random_)) {
@@ -106,6 +108,7 @@ class WeightedChooser {
   std::map<std::pair<StepKind, uint32_t>, uint64_t> weights_;
   uint64_t taken_ = 0;
   uint64_t idle_ = 0;
+  uint64_t work_of_step_ = 0;
 };
 
 std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 
 #include "language/crashes.h"
 #include "language/faults.h"
@@ -172,13 +173,16 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   return std::move(move.outcome);
 }
 
-void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector<Step>& steps) const {
-  const rules::Rule& rule = rules::rule_of(kind);
-  const size_t requests =
-      kSteps[kind].subject == StepRow::kAnyRequest ? state.ends[actor].requests.size() : 1;
+namespace {
+
+[[gnu::always_inline]] inline void list_by_rule(const Fabric& fabric, const State& state,
+                                                const rules::Rule& rule, uint32_t actor,
+                                                std::vector<Step>& steps) {
+  const StepRow& row = kSteps[rule.kind];
+  const size_t requests = row.subject == StepRow::kAnyRequest ? state.ends[actor].requests.size() : 1;
   for (uint32_t request = 0; request < requests; ++request) {
-    rules::Attempt at{*this, state, {kind, actor, 0, request}};
-    for (const uint32_t choices = kSteps[kind].has_choices ? rule.choices(at) : 1; at.step.which < choices;
+    rules::Attempt at{fabric, state, {rule.kind, actor, 0, request}};
+    for (const uint32_t choices = row.has_choices ? rule.choices(at) : 1; at.step.which < choices;
          ++at.step.which) {
       if (rule.enabled(at)) {
         steps.push_back(at.step);
@@ -187,18 +191,44 @@ void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector
   }
 }
 
-void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
+// Appends the enabled steps of each kind that is `wanted` when its turn comes.
+void list_kinds(const Fabric& fabric, const State& state, std::vector<Step>& steps, const auto& wanted) {
+  static const auto all_rules = [] {
+    boost::container::static_vector<const rules::Rule*, kSteps.kSize> literal;
+    for (const StepKind kind : kSteps) {
+      if (is_literal(kind)) literal.push_back(&rules::rule_of(kind));
+    }
+    return literal;
+  }();
   boost::container::small_vector<EndId, 16> busy;
   for (EndId end = 0; end < state.ends.size(); ++end) {
     if (!is_idle(state.ends[end])) busy.push_back(end);
   }
-  for (const StepKind kind : kSteps) {
-    if (is_literal(kind) && is_of_end(kind)) {
-      for (const EndId end : busy) list(state, kind, end, steps);
-    } else {
-      for (uint32_t actor = 0, count = actors(kind); actor < count; ++actor) list(state, kind, actor, steps);
-    }
+  for (const rules::Rule* rule : all_rules) {
+    if (!wanted(rule->kind)) continue;
+    const bool of_end = is_of_end(rule->kind);
+    for (uint32_t index = 0, count = of_end ? busy.size() : fabric.actors(rule->kind); index < count; ++index)
+      list_by_rule(fabric, state, *rule, of_end ? busy[index] : index, steps);
   }
+}
+
+}  // namespace
+
+void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector<Step>& steps) const {
+  list_by_rule(*this, state, rules::rule_of(kind), actor, steps);
+}
+
+void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
+  list_kinds(*this, state, steps, [](StepKind) { return true; });
+}
+
+bool Fabric::quiet(const State& state) const {
+  std::vector<Step> steps;
+  list_kinds(*this, state, steps, [&](StepKind kind) {
+    const bool fault = is_fault(kind) || (kind == StepKind::kTimeOutOnFailedPath && program_.old.faults_pass);
+    return steps.empty() && kind != StepKind::kThread && !fault;
+  });
+  return steps.empty();
 }
 
 const Instruction& Fabric::instruction(const State& state, uint32_t thread) const {

@@ -27,14 +27,19 @@ void go_into_error(Move& move, EndId id, Status first) {
   if (!peer.error) {
     lose_late_pieces(peer);
   }
-  peer.orphans = 0;
+  forget_orphans(peer);
   move.state.ends[id].serving = false;
   fail_as_requester(move, id, first);
 }
 
+void close_end(Move& move, EndId id) {
+  if (!move.program.dead_adapters_ignore_close || !move.state.ends[id].serving)
+    go_into_error(move, id, Status::kFlushed);
+}
+
 // What has yet to be sent would be out of sequence.
 void vanish(EndState& end) {
-  end.orphans = 0;
+  forget_orphans(end);
   end.vanished = false;
   lose_late_pieces(end);
   if (end.error) {
@@ -350,10 +355,14 @@ void track_kill(Tracking& taken) {
   }
 }
 
-// With nothing to lose, stopping would only rule out what need not happen anyway.
+// With nothing to lose, not even a pool, stopping would only rule out what need not happen anyway.
 bool can_stop(const Attempt& at) {
-  return std::ranges::any_of(at.fabric.adapters()[at.step.actor].unreliable_ends,
-                             [&](EndId id) { return at.state.ends[id].dying && has_accepted(at.state, id); });
+  return std::ranges::any_of(at.fabric.adapters()[at.step.actor].unreliable_ends, [&](EndId id) {
+    const EndState& end = at.state.ends[id];
+    const uint32_t pool = at.program.pool_of(id);
+    return end.dying && (has_accepted(at.state, id) ||
+                         (end.serving && pool != kNone && at.program.pools[pool].is_private()));
+  });
 }
 
 void stop(Move& move, Step step) {

@@ -131,20 +131,6 @@ bool Fabric::owes_nothing(const State& state) const {
                             });
 }
 
-bool Fabric::quiet(const State& state) const {
-  std::vector<Step> steps;
-  for (const StepKind kind : kSteps) {
-    const bool fault = is_fault(kind) || (kind == StepKind::kTimeOutOnFailedPath && program_.old.faults_pass);
-    for (uint32_t actor = 0; kind != StepKind::kThread && !fault && actor < actors(kind); ++actor) {
-      list(state, kind, actor, steps);
-      if (!steps.empty()) {
-        return false;
-      }
-    }
-  }
-  return true;
-}
-
 std::optional<Violation> Fabric::broken_invariant(const State& state) const {
   return first_broken(*this, state, program_.invariants, ViolationKind::kInvariant);
 }

@@ -1,4 +1,6 @@
 // Regions and their keys.
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "language/failures.h"
@@ -13,6 +15,17 @@ uint32_t region_of(const Fabric& fabric, uint32_t address) {
 
 bool is_awaited(const Request& request) {
   return replies(request.verb) && std::ranges::count(request.data, Datum::kAwaited, &Datum::stage) != 0;
+}
+
+bool awaits_sample(const Request& request) {
+  return is_sampled(request.verb) && request.accepted > 0 && is_awaited(request);
+}
+
+bool has_orphan_in(const EndState& end, uint32_t region) { return (end.orphan_regions >> region & 1) != 0; }
+
+void spoil_orphans(EndState& end) {
+  end.orphans = kWrongOrphan;
+  end.orphan_regions = 0;
 }
 
 // The responder serves all that it has accepted before it denies what comes next.
@@ -35,15 +48,21 @@ bool has_wrong_key(const State& state, Verb verb, Grant grant) {
 void change_key(State& state, uint32_t region) {
   state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
   for (EndState& end : state.ends) {
-    if ((end.orphans & orphan_in(region)) != 0) end.orphans = kWrongOrphan;
+    if (has_orphan_in(end, region)) spoil_orphans(end);
   }
+}
+
+void forget_orphans(EndState& end) {
+  end.orphans = kNoOrphans;
+  end.orphan_regions = 0;
 }
 
 void add_orphan(Move& move, EndId id, Grant grant) {
   if (grant.region == kNone || !leaves_orphans(move.program, id)) return;
-  int64_t& orphans = move.state.ends[id].orphans;
-  const bool is_wrong = orphans == kWrongOrphan || move.state.keys[grant.region] != grant.key;
-  orphans = is_wrong ? kWrongOrphan : orphans | orphan_in(grant.region);
+  EndState& end = move.state.ends[id];
+  if (end.orphans == kWrongOrphan || move.state.keys[grant.region] != grant.key) return spoil_orphans(end);
+  end.orphans = kRightOrphans;
+  end.orphan_regions |= int64_t{1} << grant.region;
 }
 
 // A responder that is in error or has reset has none.
@@ -51,8 +70,7 @@ void leave_orphans(Move& move, EndId id) {
   const EndState& responder = move.state.ends[peer_of(id)];
   if (responder.is_deaf() || responder.rejoining) return;
   for (const Request& request : move.state.ends[id].requests) {
-    if (is_sampled(request.verb) && request.accepted > 0 && is_awaited(request))
-      add_orphan(move, id, request.grant);
+    if (awaits_sample(request)) add_orphan(move, id, request.grant);
   }
 }
 
@@ -124,6 +142,39 @@ bool can_deny_orphan(const Attempt& at) {
          !reaches_no_responder(at.program, at.state, at.step.actor);
 }
 
+// A requester whose timer runs out sends its reads again, and may still get the first replies. A copy is then
+// an orphan. It can wait for as long as it likes, so it is enough to send it before the read is sampled.
+StepKind timer_of_resending(const Program& program, const State& state, Step step) {
+  if (step.which == 1) return StepKind::kTimeOutByLinkFailure;
+  const bool works = state.failed_paths[program.queue_pair_of(step.actor).path] == kPathWorks;
+  return works ? StepKind::kTimeOutByLoss : StepKind::kTimeOutOnFailedPath;
+}
+
+bool can_resend_read(const Attempt& at) {
+  const auto is_news = [&](const Request& request) {
+    return awaits_sample(request) && request.grant.region != kNone &&
+           !has_orphan_in(at.end(), request.grant.region);
+  };
+  return at.step.which < 2 && at.end().orphans != kWrongOrphan &&
+         std::ranges::any_of(at.end().requests, is_news) &&
+         can_time_out(at.program, at.state, at.step.actor,
+                      timer_of_resending(at.program, at.state, at.step)) &&
+         !reaches_no_responder(at.program, at.state, at.step.actor) &&
+         !at.state.ends[peer_of(at.step.actor)].rejoining && resends_reads(at.program, at.step.actor);
+}
+
+void resend_read(Move& move, Step step) {
+  pay_for_time_out(move, step.actor, timer_of_resending(move.program, move.state, step));
+  leave_orphans(move, step.actor);
+}
+
+Subject why_resent(const Attempt& at) {
+  const StepKind timer = timer_of_resending(at.program, at.state, at.step);
+  if (timer == StepKind::kTimeOutByLoss) return {.remark = ", as after a loss"};
+  return {.remark = fmt::format(", as path {} {}", at.queue_pair().path_number,
+                                timer == StepKind::kTimeOutByLinkFailure ? "fails" : "has failed")};
+}
+
 void track_denial(Tracking& taken) { taken.fail_all(peer_of(taken.step.actor)); }
 
 constexpr auto kRegionTable = std::to_array<Rule>({
@@ -140,6 +191,11 @@ constexpr auto kRegionTable = std::to_array<Rule>({
      .enabled = can_deny_orphan,
      .fire = [](Move& move, Step step) { go_into_error(move, peer_of(step.actor), Status::kFlushed); },
      .track = track_denial},
+    {.kind = StepKind::kResendRead,
+     .choices = [](const Attempt& at) -> uint32_t { return at.program.regions.empty() ? 0 : 2; },
+     .enabled = can_resend_read,
+     .fire = resend_read,
+     .subject = why_resent},
     {.kind = StepKind::kGetDenial,
      .enabled = [](const Attempt& at) { return at.step.which == 0 && can_get_denial(at.end()); },
      .fire = [](Move& move, Step step) { go_into_error(move, step.actor, Status::kAccess); },

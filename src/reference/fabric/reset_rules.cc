@@ -120,7 +120,7 @@ void reset_responder(Move& move, EndId id) {
   }
   abandon_atomics(move.program, peer);
   peer.displaced = false;
-  peer.orphans = 0;
+  forget_orphans(peer);
   strays_meet_responders_reset(move, peer_of(id));
   if (!move.program.queue_pair_of(id).reuses) {
     if (!move.program.old.connections_keep_order && !move.program.queue_pair_of(id).has_pieces()) {

@@ -198,6 +198,8 @@ struct Denied {
 Denied denied_by(const Program& program, const State& state, Step deny);
 void deny(Move& move, Step step);
 bool can_get_denial(const EndState& end);
+void close_end(Move& move, EndId id);  // Unless its dead adapter ignores that.
+void forget_orphans(EndState& end);
 // The end is about to give up its requests, but its responder keeps the reads that it has yet to serve.
 void leave_orphans(Move& move, EndId id);
 void add_orphan(Move& move, EndId id, Grant grant);
@@ -208,8 +210,6 @@ void make_pieces(EndState& end);
 uint32_t first_piece(const EndState& end, uint32_t piece);
 Wait piece_wait(const Fabric& fabric, const State& state, Step step);
 void move_piece(Move& move, Step step);
-// No step does this: the notice of a refused request arrives after all, and takes no receive.
-void accept_refused_notice(Move& move, EndId id, uint32_t index);
 // The first piece of an `srd` end's request.
 uint32_t first_piece_of(const EndState& end, uint32_t request);
 // Whether it cannot time out yet, because `unplaced` requests that have done so are still in flight.

@@ -216,14 +216,6 @@ void move_piece(Move& move, Step step) {
   }
 }
 
-void accept_refused_notice(Move& move, EndId id, uint32_t index) {
-  EndState& end = move.state.ends[id];
-  const uint32_t first = first_piece(end, index);
-  const Request& request = *owner_of(end, index);
-  append_notice(move, id, request.notice.value(), request.remote, index - first);
-  for (uint32_t each = first; each <= index; ++each) end.pieces[each].stage = kDone;
-}
-
 uint32_t first_piece_of(const EndState& end, uint32_t request) {
   uint32_t piece = end.late_pieces;
   for (; request > 0; --request) {

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "language/failures.h"
 #include "language/program.h"
 #include "language/tables/stages.h"
 
@@ -166,7 +167,7 @@ struct EndOutbound {
   bool has_old_answers = false;  // Some of those responses are to an earlier connection.
   // Under `srd`, in place of packets: those of `requests`, or late ones. Under `ud`, the datagrams in flight.
   std::vector<SrdPiece> pieces;
-  int64_t orphans = 0;  // Reads that its peer has accepted, and that no request waits for. See failures.h.
+  Orphans orphans = kNoOrphans;  // Reads that its peer has accepted, and that no request waits for.
   bool operator==(const EndOutbound&) const = default;
 };
 
@@ -210,7 +211,8 @@ struct EndAtRest {
   // Of the next packet that its peer takes. Unless strays are followed, only those count that come while it
   // rejoins.
   Precursor precursor = Precursor::kNothing;
-  uint32_t forestalled = 0;  // So many of the first requests in flight have taken old acknowledgements.
+  uint32_t forestalled = 0;    // So many of the first requests in flight have taken old acknowledgements.
+  int64_t orphan_regions = 0;  // A bit for each, while `orphans` is kRightOrphans.
   bool operator==(const EndAtRest&) const = default;
 };
 

@@ -169,7 +169,7 @@ class ThreadRun {
       case Code::kFailed: test(at, id, Condition::kInError); break;
       case Code::kDrained: test(at, id, Condition::kIsDrained); break;
       case Code::kQuiet: test_quiet(at); break;
-      case Code::kClose: see_doorbells(move_, id); go_into_error(move_, id, Status::kFlushed); break;
+      case Code::kClose: see_doorbells(move_, id); close_end(move_, id); break;
       case Code::kBeginSettle: begin_settle(id); break;
       case Code::kReset: see_doorbells(move_, id); drop_buffered_calls(move_, id); reset(move_, id, at.value == kNone ? 0 : value(at.value)); break;
       case Code::kBeginRevoke: begin_revoke(move_, at.number, thread_.revoke_bit); break;

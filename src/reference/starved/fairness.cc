@@ -109,7 +109,7 @@ void add_duty(Duties& duties, Duty duty) {
   if (place == duties.end() || *place != duty) duties.insert(place, duty);
 }
 
-Fairness::Fairness(const Fabric& fabric, Clocks clocks) : fabric_(fabric), clocks_(clocks) {
+Fairness::Fairness(const Fabric& fabric) : fabric_(fabric) {
   const auto fails = [](const Instruction& at) { return at.code == Code::kRetry; };
   const auto stays = [&](const Instruction& at) {
     return !fails(at) && at.code != Code::kAwait && at.code != Code::kChoose;
@@ -204,7 +204,7 @@ Conduct Fairness::conduct(const Taken& taken, Duties due) const {
   }
   if (must_finish(fabric_.program()) && !fabric_.owes_nothing(taken.after))
     conduct.lacks.push_back(goal_of_finish(fabric_.program()));
-  if (clocks_ == Clocks::kHeeded) add_held_time(fabric_, taken.before, taken.step, conduct);
+  add_held_time(fabric_, taken.before, taken.step, conduct);
   return conduct;
 }
 

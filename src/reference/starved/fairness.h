@@ -41,9 +41,7 @@ struct Conduct {
 // Immutable, and so thread-safe. The fabric must outlive it.
 class Fairness {
  public:
-  // See held_time.h for what the clocks add.
-  enum class Clocks : uint8_t { kHeeded, kIgnored };
-  explicit Fairness(const Fabric& fabric, Clocks clocks = Clocks::kHeeded);
+  explicit Fairness(const Fabric& fabric);
 
   // `enabled` is all that Fabric::list_all() gives in that state.
   Duties duties(const State& state, std::span<const Step> enabled) const;
@@ -72,7 +70,6 @@ class Fairness {
   void add_debts(const Taken& taken, Conduct& conduct) const;
 
   const Fabric& fabric_;
-  const Clocks clocks_;
   std::vector<std::vector<Choice>> choices_;  // By thread and pc.
 };
 

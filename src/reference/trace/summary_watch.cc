@@ -159,7 +159,16 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
     if (at.code == Code::kBeginRevoke) {
       revoked_[at.number] = fmt::format("{}, at {},", thread, file_and_line(program.variant, at.where));
     } else if (at.code == Code::kClose) {
-      blame(fabric_.picked(before, step), thread + " had closed the other end");
+      const EndId end = fabric_.picked(before, step);
+      blame(end, thread + " had closed the other end");
+      if (program.dead_adapters_ignore_close && before.ends[end].serving) {
+        lasting_faults_.push_back(
+            {"dead_close",
+             {index,
+              fmt::format(
+                  "{} closed {}, but its dead adapter went on serving it, since `dead_close = ignored`.",
+                  thread, program.queue_pair_of(end).name)}});
+      }
     } else if (at.code == Code::kReset) {
       why_in_error_[fabric_.picked(before, step)].clear();
       resets_.emplace(fabric_.picked(before, step), index);

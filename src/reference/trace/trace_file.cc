@@ -1,5 +1,22 @@
 // The trace file. Its checksum covers the text that write_trace() gives for the trace, so a file may be
 // reformatted, or have its line endings changed, and still be read.
+//
+// A step in a file is "KIND ACTOR WHICH REQUEST". language/tables/steps.h has each kind's name and actor.
+// REQUEST is for `sample` and `land`: the position among the end's unacknowledged requests. WHICH is:
+//
+//   thread                      the arm of a `choose`; how far `any`'s value lies above its least; how many
+//                               values a load goes back under Arm; or which end of a shared queue is polled
+//   fetch, sample, land,        the word
+//   acknowledge
+//   commit_store, place, drain  the position in the store buffer, the placement queue or the device queue
+//   overtake, execute,          the position among the end's packets in flight, its atomics that have yet to
+//   accept_stale                run, or its stale packets
+//   no_receive_by_fault         0 for a loss, 1 for a link failure
+//   deny                        1 if a stale packet has the wrong key
+//   fall_silent                 the position among the adapter's ends that are not `reliable`
+//   a time-out under `srd`      the position among the end's unacknowledged requests
+//   other steps of `srd`        the piece; for `complete_any`, its request's last
+//   steps of `ud`               the position among the end's datagrams in flight
 #include <fmt/format.h>
 #include <xxhash.h>
 

@@ -165,6 +165,7 @@ void Follower::send_inventory() {
   if (log_ != nullptr) {
     inventory.log_layout = log_->layout();
     inventory.checkpoints = log_->checkpoints();
+    inventory.is_log_crowded = log_->is_crowded();
   }
   links_->to(leader_, Lane::kControl).send(encode(Control::kInventory, inventory));
   survey_.reset();

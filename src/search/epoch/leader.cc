@@ -8,6 +8,7 @@
 #include "search/epoch/ledger_pieces.h"
 #include "search/epoch/speed_test.h"
 #include "search/plan/sizing.h"
+#include "search/trace/leap.h"
 
 namespace ringcheck::search {
 namespace {
@@ -307,8 +308,8 @@ void Leader::judge_survey() {
   for (const Inventory& inventory : survey_.inventories) {
     knowledge_.learn(inventory.news, setup_.model->state_words());
   }
-  if (const std::optional<News> noted = decode<News>(walk_)) {
-    knowledge_.learn(*noted, setup_.model->state_words());
+  if (const std::optional<NotedWalk> noted = decode<NotedWalk>(walk_)) {
+    knowledge_.learn(noted->news, setup_.model->state_words());
   }
   if (knowledge_.settled()) {
     return;

@@ -1,3 +1,17 @@
+// These checks cover a state from the step that makes it until its own steps are taken:
+//
+//   each batch     Its successors are, once hashed, as their steps left them.
+//   each round     Each link's batches match the sender's count and checksum.
+//   each level     The merged report has each member's mark once. The group looked up as many successors as
+//                  it made, and the hashes of those that travelled add up on both sides. The states that were
+//                  expanded, hashed anew, add up to those that were filed. A repeated level matches its row.
+//   each audit     The visited sets add up to the ledger, with each partition counted once. Before a verdict,
+//                  and before a table is retired, every entry is read for that.
+//   a `safe`       The ledger runs from exactly one state, through no empty level, to an empty one, and no
+//                  batch had a finding or a possible hang.
+//
+// Where no one member is to blame, the first failure rewinds to a checkpoint, the next two start from level 0
+// with empty logs, and the fourth ends the search.
 #include "search/explore/explorer.h"
 
 #include <fmt/format.h>
@@ -390,6 +404,10 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
                   fmt::format("the search passed its limit of {} states", limits.max_states),
                   {},
                   Cause::kStateLimit};
+  }
+  if (const uint64_t states = knowledge_.ledger.states_before(level + 1).count;
+      limits.is_too_wide(states, states - knowledge_.ledger.states_before(level).count)) {
+    return Ending{level + 1, "the search is too wide to end within its limit", {}, Cause::kStateLimit};
   }
   if (level >= limits.depth_limit()) {
     return Ending{level + 1,

@@ -1,3 +1,11 @@
+// Only the build that wrote a log reads it, and any other file in its folder is deleted.
+//
+//   run-N      Pieces of one partition and one kind, end to end. N is the same in every copy.
+//   catalog-N  The XXH3 of the rest, seeded with a hash of the job's identity. Then, as base/wire.h encodes
+//              them, the number of partitions, a level, that level's manifests, and the member's Knowledge.
+//
+// A member offers a checkpoint only if it has every piece that the manifest lists, and checks each as it
+// loads it. One bad piece makes it forget that run, and a second all its checkpoints.
 #include "search/log/log.h"
 
 #include <algorithm>
@@ -45,7 +53,7 @@ void Log::read_catalog(uint64_t file, Knowledge& knowledge) {
 }
 
 void Log::reset(const PartitionLayout& layout) {
-  drop([](uint32_t /*level*/) { return true; });
+  catalogs_.clear();
   layout_ = layout;
 }
 
@@ -160,8 +168,15 @@ void Log::start_sync() {
   disk_.start_sync(names);
 }
 
-void Log::drop(const std::function<bool(uint32_t level)>& unwanted) {
-  std::erase_if(catalogs_, [&](const auto& entry) { return unwanted(entry.second.level); });
+void Log::drop(const std::function<bool(uint32_t level, bool is_new)>& unwanted) {
+  std::erase_if(catalogs_, [&](const auto& entry) {
+    return unwanted(entry.second.level, !old_catalogs_.contains(entry.first));
+  });
+}
+
+void Log::age_catalogs() {
+  old_catalogs_.clear();
+  for (const auto& [file, catalog] : catalogs_) old_catalogs_.insert(file);
 }
 
 void Log::sweep(std::set<uint64_t> used) {

@@ -1,5 +1,5 @@
 // One member's folder for one job: runs, and the catalogs that say which of them make up a checkpoint.
-// docs/design/search.md gives the format.
+// log.cc gives the format.
 //
 // No file is changed or compacted: it is written once, and deleted when nothing lists it. Its contents follow
 // from the job, its layout and an Edition, so an old one is as true as a new one. What is short or damaged
@@ -52,12 +52,14 @@ class Log {
   bool synced() { return disk_.synced(); }
 
   // Forgets the catalogs of those levels. The files go at the next sweep.
-  void drop(const std::function<bool(uint32_t level)>& unwanted);
+  void drop(const std::function<bool(uint32_t level, bool is_new)>& unwanted);
+  void age_catalogs();  // Only those that it writes from now on are new.
   // Deletes every file but the catalogs, the runs that they list, and those that are `used`.
   void sweep(std::set<uint64_t> used);
 
   uint64_t bytes() const { return bytes_; }
   uint64_t room_bytes() const;
+  bool is_crowded() const { return bytes_ > room_bytes(); }
 
  private:
   struct Catalog {
@@ -76,6 +78,7 @@ class Log {
   std::optional<PartitionLayout> layout_;
   std::map<uint64_t, uint64_t> files_;  // Their sizes. Runs have even numbers, and catalogs odd ones.
   std::map<uint64_t, Catalog> catalogs_;
+  std::set<uint64_t> old_catalogs_;
   std::set<uint64_t> unsynced_;
   uint64_t bytes_ = 0;
   uint64_t named_ = 0;

@@ -84,7 +84,8 @@ struct Inventory {
 
   std::optional<PartitionLayout> log_layout;
   std::vector<Holding> checkpoints;
-  std::string domain;  // As in MemberConfig.
+  bool is_log_crowded = false;  // It takes over half of the room that it may have.
+  std::string domain;           // As in MemberConfig.
 };
 
 struct EpochPlan {

@@ -36,10 +36,11 @@ std::vector<uint32_t> circle_of(uint32_t owner, std::span<const uint32_t> domain
 class KeeperChoice {
  public:
   KeeperChoice(std::span<const uint32_t> owners, std::span<const uint32_t> domains,
-               std::span<const PartitionCost> costs)
+               std::span<const PartitionCost> costs, std::span<const uint32_t> crowded)
       : keepers(owners.size()),
         owners_(owners),
         domains_(domains),
+        crowded_(crowded),
         wanted_(std::min<size_t>(kKeepers, domains.size() - 1)),
         spans_(std::ranges::min(domains) != std::ranges::max(domains)),
         kept_(domains.size()),
@@ -62,7 +63,7 @@ class KeeperChoice {
     const double most_per_owner =
         2 * fair_bytes_ / static_cast<double>(std::clamp<size_t>(domains_.size() - 1, 1, kKeepersPerOwner));
     for (const uint32_t holder : holders) {
-      if (suits(partition, holder) && !is_full(holder) &&
+      if (suits(partition, holder) && !is_crowded(holder) && !is_full(holder) &&
           kept_for_[{holder, owners_[partition]}] < most_per_owner) {
         give(partition, holder);
       }
@@ -76,7 +77,8 @@ class KeeperChoice {
       give(partition, std::ranges::min(circles_[owners_[partition]], {}, [&](uint32_t member) {
              const bool is_near = is_beside_owner(partition, member) ||
                                   (!chosen.empty() && domains_[member] == domains_[chosen[0]]);
-             return std::tuple(!suits(partition, member), is_full(member), is_near, sent_[member]);
+             return std::tuple(!suits(partition, member), is_crowded(member), is_full(member), is_near,
+                               sent_[member]);
            }));
       sent_[chosen.back()] += bytes_[partition];
     }
@@ -89,6 +91,7 @@ class KeeperChoice {
   bool is_beside_owner(uint32_t partition, uint32_t member) const {
     return domains_[member] == domains_[owners_[partition]];
   }
+  bool is_crowded(uint32_t member) const { return std::ranges::binary_search(crowded_, member); }
   bool is_full(uint32_t member) const { return kept_[member] >= fair_bytes_ * 5 / 4; }
 
   // The last place is kept for another domain, unless that has one.
@@ -109,6 +112,7 @@ class KeeperChoice {
 
   std::span<const uint32_t> owners_;
   std::span<const uint32_t> domains_;
+  std::span<const uint32_t> crowded_;
   size_t wanted_;  // Keepers of a partition.
   bool spans_;     // The group has several domains.
   std::vector<double> bytes_;
@@ -124,8 +128,9 @@ class KeeperChoice {
 std::vector<std::vector<uint32_t>> choose_keepers(std::span<const uint32_t> owners,
                                                   std::span<const uint32_t> domains,
                                                   std::span<const std::vector<uint32_t>> holders,
-                                                  std::span<const PartitionCost> costs) {
-  KeeperChoice choice(owners, domains, costs);
+                                                  std::span<const PartitionCost> costs,
+                                                  std::span<const uint32_t> crowded) {
+  KeeperChoice choice(owners, domains, costs, crowded);
   for (uint32_t partition = 0; partition < owners.size(); ++partition) {
     choice.keep_in_place(partition, holders[partition]);
   }

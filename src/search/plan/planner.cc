@@ -189,7 +189,13 @@ void place_partitions(const SurveyResult& survey, const Start& start, bool searc
   const bool is_ending = (searched || survey.suspend) && !recovering;
   const double tolerance = is_ending ? HUGE_VAL : recovering ? 1.2 : 1.03;
   plan.owners = balance(capacities, costs, tolerance);
-  plan.keepers = survey.copies ? choose_keepers(plan.owners, domains_of(survey), logged_by, costs)
+  // The last checkpoint stays until the next is whole, so those whose disks it fills should get no new
+  // copies.
+  std::vector<uint32_t> crowded;
+  for (uint32_t member = 0; member < survey.members; ++member) {
+    if (survey.inventories[member].is_log_crowded) crowded.push_back(member);
+  }
+  plan.keepers = survey.copies ? choose_keepers(plan.owners, domains_of(survey), logged_by, costs, crowded)
                                : std::vector<std::vector<uint32_t>>(plan.owners.size());
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];

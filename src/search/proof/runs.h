@@ -1,4 +1,4 @@
-// The runs by which a scout comes to its stretch. They go side by side, from one value of progress to the
+// The runs by which a scout comes to its range. They go side by side, from one value of progress to the
 // next.
 //
 // No step takes a delivery back. So a state leads only to those in which every stream is at least as far, and

@@ -6,7 +6,8 @@
 namespace ringcheck::search {
 namespace {
 
-constexpr uint64_t kLead = 8;  // The beam begins so many values before the stretch.
+constexpr uint64_t kLead = 8;       // The beam begins so many values before the range.
+constexpr uint64_t kLateShare = 8;  // Of its allowance.
 constexpr uint64_t kMostMixes = 16;
 constexpr size_t kMostSuccessorWords = 256 << 10;  // Of one generation.
 
@@ -21,6 +22,12 @@ void Scout::aim(const Aim& aim) {
   expanded_words_ = 0;
   successors_.clear();
   candidates_.clear();
+}
+
+void Scout::give_up_if_late() {
+  if (phase_ != Phase::kRun || spent_ < allowance_ / kLateShare) return;
+  phase_ = Phase::kDone;
+  beam_start_ = runs_.milestones().back();
 }
 
 std::span<const uint64_t> Scout::advance() {

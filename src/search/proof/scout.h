@@ -1,7 +1,7 @@
-// Finds the seeds of a stretch: states in it that the proof's own steps reach from the initial state. Any
+// Finds the seeds of a range: states in it that the proof's own steps reach from the initial state. Any
 // such states will do, or none, so all its choices change only the speed.
 //
-// Runs without faults go up to the stretch. From some values before it, a narrow beam search spends
+// Runs without faults go up to the range. From some values before it, a narrow beam search spends
 // faults. Each mix of unspent faults has a beam of its own, since a state that has spent them all leads to
 // few others. Not thread-safe.
 #pragma once
@@ -23,12 +23,12 @@ class Scout {
   Scout(const Model& model, Steps& steps) : model_(model), steps_(steps), runs_(model, steps) {}
 
   void aim(const Aim& aim);
-  bool is_aimed_at(Values values) const { return values_ == values; }
-  void stand_down() { values_ = {}; }
+  // For a range that has other states by now. The next scout goes on from where its runs have come to.
+  void give_up_if_late();
   // Takes one batch of steps, and gives the seeds that it met. They last until the next call.
   std::span<const uint64_t> advance();
   bool is_done() const { return phase_ == Phase::kDone; }
-  // Where the latest beam began, once.
+  // Where the latest beam began, or the runs were stopped, once.
   std::optional<Milestone> take_milestone() { return std::exchange(beam_start_, {}); }
 
  private:

@@ -10,7 +10,7 @@ namespace ringcheck::search {
 
 // Why a member of a proof has stopped for the rest of the epoch. Its parts throw this.
 struct Setback {
-  enum Kind : uint8_t { kAlarm, kNoRoom, kTooWide, kFailedCheck, kLostCheckpoint };
+  enum Kind : uint8_t { kAlarm, kNoRoom, kFailedCheck, kLostCheckpoint };
 
   Kind kind = kAlarm;
   std::string what;

@@ -1,9 +1,12 @@
 #include "search/recovery/checkpoints.h"
 
+#include "search/recovery/worth.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "search/plan/forecast.h"
@@ -21,7 +24,7 @@ uint64_t room_for(uint64_t bytes, uint32_t keepers) { return (2 + keepers) * byt
 // A member that has none plans its room as for one.
 uint32_t most_keepers(const EpochPlan& plan) { return std::max<uint32_t>(plan.keepers.front().size(), 1); }
 
-bool any_level(uint32_t /*level*/) { return true; }
+bool any_level(uint32_t /*level*/, bool /*is_new*/) { return true; }
 
 }  // namespace
 
@@ -84,7 +87,7 @@ double Checkpoints::worth_us() const {
   }
   const double fleet_rate =
       std::max(setup_.config.tuning.least_losses_per_worker_s, statistics_.losses_per_worker_s) / 1e6;
-  return redo_us * redo_us * std::max(own_rate, fleet_rate) * members / 2;
+  return checkpoint_worth_us(redo_us, std::max(own_rate, fleet_rate) * members);
 }
 
 void Checkpoints::measure() {
@@ -120,11 +123,16 @@ void Checkpoints::add_to(RoundReport& report) {
   const uint64_t room_bytes = log_->room_bytes();
   const uint32_t most = most_keepers(epoch_.plan);
   CheckpointCost& cost = report.checkpoint;
-  // A second keeper is not worth dropping the last sound checkpoint for.
-  cost.keepers =
-      room_bytes >= room_for(next_bytes_, most) ? most
-      : room_bytes >= room_for(next_bytes_, 1) || room_bytes + log_->bytes() >= room_for(whole_bytes_, 1) ? 1
-                                                                                                          : 0;
+  // Others offer it about as much as it writes, for each partition that it keeps. After a move their copies
+  // come whole, and a second keeper must leave room for that.
+  const auto has_room_with = [&](uint32_t keepers) {
+    uint64_t kept = 0;
+    for (const std::vector<uint32_t>& planned : epoch_.plan.keepers)
+      kept += std::ranges::count(planned | std::views::take(keepers), epoch_.self);
+    const uint64_t copy_bytes = keepers > 1 ? whole_bytes_ : next_bytes_;
+    return room_bytes >= next_bytes_ + copy_bytes * kept / std::max<size_t>(share_.partitions.size(), 1);
+  };
+  cost.keepers = has_room_with(most) ? most : has_room_with(1) ? 1 : 0;
   const double byte_us = tuning.checkpoint_us_per_byte * (1 + most) / 2;
   // A harried group will have to write each fingerprint once, so waiting saves it only the rest.
   const uint64_t priced_bytes =
@@ -138,6 +146,22 @@ void Checkpoints::add_to(RoundReport& report) {
       wanted_ ? room_for(whole_bytes_, most) * 5 / 6 : share_.waypoints.stored_bytes() * 3 / 2;
   report.checkpoint_pending = writer_ || (copier_ && !(copier_->done() && log_->synced()));
   report.checkpoint_failed = copier_ && (failed_ || copier_->failed());
+  report.checkpoint_broken = copier_ && (failed_ || !copier_->has_copied_each());
+}
+
+// One that lacks some copies is whole, but only a member that is short of room gives up a sound one for it,
+// or the one that the epoch began from. A broken one may still serve, until the next. Those of later levels
+// are from before a rewind, and serve again if a lost disk comes back.
+void Checkpoints::drop_what_is_replaced(const RoundReport& all) {
+  const bool is_broken = all.checkpoint_broken;
+  const std::optional<uint32_t> broken_before = broken_level_;
+  broken_level_ = is_broken && level_ != epoch_.plan.level ? std::optional(level_) : std::nullopt;
+  const uint32_t sound_level = std::max(statistics_.progress.saved_level, epoch_.plan.level);
+  const bool is_short = log_->is_crowded();
+  drop([&](uint32_t level, bool is_new) {
+    if (level >= level_) return level == level_ && is_short && is_new == is_broken;
+    return is_broken ? level == broken_before : !all.checkpoint_failed || is_short || level > sound_level;
+  });
 }
 
 void Checkpoints::closed_round(const RoundReport& all) {
@@ -145,15 +169,10 @@ void Checkpoints::closed_round(const RoundReport& all) {
   if (has_just_ended_) {
     copier_.reset();
     took_us_ = static_cast<double>(setup_.now_us() - began_us_);
-    // A flawed checkpoint may still serve, but so does the last sound one, and the one that the epoch began
-    // from. Those of later levels are from before a rewind, and serve again if a lost disk comes back.
-    const std::optional<uint32_t> flawed = std::exchange(flawed_level_, std::nullopt);
-    drop([&](uint32_t level) { return level < level_ && (!all.checkpoint_failed || level == flawed); });
+    drop_what_is_replaced(all);
     if (!all.checkpoint_failed) {
       statistics_.progress.saved_level = level_;
       statistics_.note = epoch_.leads() ? fmt::format("has a checkpoint of level {}", level_) : "";
-    } else if (level_ != epoch_.plan.level) {
-      flawed_level_ = level_;
     }
   }
   if (log_ != nullptr && !pending() && !due_ && !epoch_.plan.suspending) {
@@ -173,19 +192,12 @@ void Checkpoints::begin() {
     return;
   }
   level_ = share_.level;
-  measure();
-  // The last sound checkpoint goes first only if that makes room for this one.
-  const uint64_t room_bytes = log_->room_bytes();
-  if (room_bytes < room_for(next_bytes_, cost_.keepers) &&
-      room_bytes + log_->bytes() >= room_for(whole_bytes_, cost_.keepers)) {
-    share_.saved.clear();
-    drop(any_level);
-  }
+  log_->age_catalogs();
   began_us_ = setup_.now_us();
   writer_.emplace(share_);
 }
 
-void Checkpoints::drop(const std::function<bool(uint32_t level)>& unwanted) {
+void Checkpoints::drop(const std::function<bool(uint32_t level, bool is_new)>& unwanted) {
   log_->drop(unwanted);
   share_.sweep_log();
 }

@@ -1,15 +1,14 @@
 // Decides when the group takes a checkpoint, and sees a member's part of it through. That costs time, never
 // an answer.
 //
-// If a checkpoint costs C and the group loses a member every M, checkpoints and losses together cost least
-// when checkpoints are the square root of 2CM apart (Young, 1974; Daly, 2006). The leader reports what the
-// work at stake is worth, and each member what a checkpoint would cost it, so all decide alike.
+// The leader reports what the work at stake is worth, by the rule of worth.h, and each member what a
+// checkpoint would cost it, so all decide alike.
 //
 // That rule knows nothing of a rack that is about to fail. So a long search also takes one whenever a loss
 // would otherwise cost more than SearchTuning::most_lost_us.
 //
 // A checkpoint begins after an audit, and is written, synced and copied while the search goes on. When every
-// member is done with it and none has failed, the earlier ones are dropped. Only then may another begin.
+// member is done with it and it is whole, the earlier ones are dropped. Only then may another begin.
 #pragma once
 
 #include <cstdint>
@@ -53,7 +52,8 @@ class Checkpoints {
   bool is_overdue() const;
   double worth_us() const;
   void measure();
-  void drop(const std::function<bool(uint32_t level)>& unwanted);
+  void drop(const std::function<bool(uint32_t level, bool is_new)>& unwanted);
+  void drop_what_is_replaced(const RoundReport& all);
   void write_some();
 
   const EpochView& epoch_;
@@ -82,7 +82,7 @@ class Checkpoints {
   bool failed_ = false;
   std::optional<CheckpointWriter> writer_;
   std::optional<Copier> copier_;
-  std::optional<uint32_t> flawed_level_;  // Of the last one, if it failed on some member.
+  std::optional<uint32_t> broken_level_;  // Of the last one, if it was.
 };
 
 }  // namespace ringcheck::search

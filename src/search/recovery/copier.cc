@@ -20,6 +20,7 @@ Copier::Copier(const EpochView& epoch, Log& log, uint32_t level, const std::vect
     epoch.links->to(keeper, Lane::kPieces).send(encode(PieceMessage::kOffer, offer));
     epoch.links->to(keeper, Lane::kPieces).await(true);
     copies_[keeper];
+    for (const LogManifest& manifest : offer) uncopied_[manifest.partition].push_back(keeper);
   }
 }
 
@@ -93,7 +94,11 @@ void Copier::handle(PeerLane& link, std::string_view payload) {
     log_.start_sync();
     syncing_.push_back(link.peer());
   } else if (message == PieceMessage::kKept && copy != copies_.end()) {
-    failed_ = failed_ || !decode<bool>(reader.rest()).value_or(false);
+    const bool is_kept = decode<bool>(reader.rest()).value_or(false);
+    failed_ = failed_ || !is_kept;
+    std::erase_if(uncopied_, [&](const auto& entry) {
+      return is_kept && std::ranges::count(entry.second, link.peer()) > 0;
+    });
     link.await(false);
     copies_.erase(copy);
   }

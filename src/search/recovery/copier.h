@@ -24,6 +24,7 @@ class Copier {
   // Every keeper has answered. Others may still be sending to this member.
   bool done() const { return copies_.empty(); }
   bool failed() const { return failed_; }
+  bool has_copied_each() const { return uncopied_.empty(); }  // To one keeper at least.
 
  private:
   struct Stretch {
@@ -43,6 +44,7 @@ class Copier {
   std::map<MemberId, std::optional<std::vector<Stretch>>> copies_;
   std::map<MemberId, std::vector<LogManifest>> offers_;  // By owner, unless the log has refused a part.
   std::vector<MemberId> syncing_;                        // The owners to answer once the log is synced.
+  std::map<uint32_t, std::vector<MemberId>> uncopied_;   // The partitions that no keeper has yet, and theirs.
   bool failed_ = false;
 };
 

@@ -61,6 +61,7 @@ void RoundReport::merge(const RoundReport& other) {
   checkpoint_worth_us = std::max(checkpoint_worth_us, other.checkpoint_worth_us);
   checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
   checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
+  checkpoint_broken = checkpoint_broken || other.checkpoint_broken;
 }
 
 bool RoundReport::fits(size_t state_words) const {

@@ -89,7 +89,8 @@ struct RoundReport {
   CheckpointCost checkpoint;
   double checkpoint_worth_us = 0;  // The most that one may cost, in the leader's view.
   bool checkpoint_pending = false;
-  bool checkpoint_failed = false;
+  bool checkpoint_failed = false;  // It lacks a copy,
+  bool checkpoint_broken = false;  // or even a partition, or all copies of one.
 
   // `finding`, or the suspect if that is stuck and comes first.
   std::optional<StateFinding> least_finding() const;

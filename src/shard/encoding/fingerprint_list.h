@@ -1,6 +1,6 @@
-// Fingerprints as bytes: runs that each share one value of progress.
-// docs/design/visited-set.md has the format. The readers take what they read from the front of `bytes`, and
-// return nothing if it is malformed.
+// Fingerprints as bytes: runs that each share one value of progress. A run is two varints, its progress and
+// its count, and then 8 high and 4 low bytes for each. The readers take what they read from the front of
+// `bytes`, and return nothing if it is malformed.
 #pragma once
 
 #include <bit>

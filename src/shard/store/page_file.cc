@@ -16,7 +16,12 @@ void verify_page(std::span<const char> bytes, uint64_t checksum) {
 std::optional<uint64_t> PageFile::write(std::span<const char> page) {
   if (scratch_ == nullptr) return std::nullopt;
   if (!file_) file_ = scratch_->create();
-  FreePages& free = free_pages(page.size());
+  FreePages& free = of_size(free_, page.size());
+  if (FreePages& holes = of_size(holes_, page.size()); free.empty() && !holes.empty()) {
+    if (!file_->reclaim(page.size())) return std::nullopt;
+    free.push(holes.top());
+    holes.pop();
+  }
   const uint64_t offset = free.empty() ? end_ : free.top();
   if (free.empty() && page.size() >= refused_bytes_) return std::nullopt;
   if (!file_->write(offset, page)) {
@@ -34,13 +39,25 @@ std::optional<uint64_t> PageFile::write(std::span<const char> page) {
 
 void PageFile::release(uint64_t offset, size_t bytes) {
   block_offset_.reset();
-  free_pages(bytes).push(offset);
+  of_size(free_, bytes).push(offset);
   used_bytes_ -= bytes;
   if (used_bytes_ > 0) return;
   // Gives the disk back to the process's other files.
   file_.reset();
-  free_ = {};
+  free_ = holes_ = {};
   end_ = 0;
+}
+
+bool PageFile::trim() {
+  bool gave = false;
+  for (size_t bytes = kLeastPageBytes; bytes <= kSegmentBytes; bytes += kLeastPageBytes) {
+    for (FreePages& free = of_size(free_, bytes); !free.empty(); free.pop()) {
+      if (!file_->discard(free.top(), bytes)) return gave;
+      of_size(holes_, bytes).push(free.top());
+      gave = true;
+    }
+  }
+  return gave;
 }
 
 std::span<const char> PageFile::read_block(uint64_t offset) {

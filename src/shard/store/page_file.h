@@ -28,13 +28,16 @@ class PageFile {
   // With no scratch, it is always full.
   explicit PageFile(Scratch* scratch) : scratch_(scratch) {}
 
-  // A page is a power of two from kLeastPageBytes to kSegmentBytes. Gives its offset, or nothing if the disk
+  // A page is a multiple of kLeastPageBytes, up to kSegmentBytes. Gives its offset, or nothing if the disk
   // is full.
   std::optional<uint64_t> write(std::span<const char> page);
   // A full disk can take milliseconds to refuse a write. So once the file could not grow by a page, it asks
   // only for smaller ones until this is called.
   void forget_refusals() { refused_bytes_ = SIZE_MAX; }
   void release(uint64_t offset, size_t bytes);
+  // Gives the room of the released pages back, for other files and for pages of other sizes. False if it gave
+  // none.
+  bool trim();
 
   // Any part of a page. Throws ScratchError if it cannot be read.
   void read(uint64_t offset, std::span<char> bytes) const;
@@ -49,7 +52,9 @@ class PageFile {
   // The lowest first, so that what is written together tends to lie together.
   using FreePages = std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>>;
 
-  FreePages& free_pages(size_t bytes) { return free_[std::countr_zero(bytes / kLeastPageBytes)]; }
+  using BySize = std::array<FreePages, kSegmentBytes / kLeastPageBytes>;
+
+  static FreePages& of_size(BySize& pages, size_t bytes) { return pages[bytes / kLeastPageBytes - 1]; }
 
   Scratch* scratch_;
   std::unique_ptr<ScratchFile> file_;
@@ -58,7 +63,8 @@ class PageFile {
   std::vector<char> block_;
   std::optional<uint64_t> block_offset_;
   uint64_t used_bytes_ = 0;
-  std::array<FreePages, std::bit_width(kSegmentBytes / kLeastPageBytes)> free_;
+  BySize free_;
+  BySize holes_;  // Free pages whose room has been given back.
 };
 
 // Throws ScratchError unless the bytes have that checksum.

@@ -1,1 +1,0 @@
-ringcheck_layer(stretch rc_search)
