@@ -1,6 +1,10 @@
 """Fixtures that tests in several folders share."""
+import os
+import time
+
 import pytest
 from harness.browser import chromium
+from zones import HOME_ZONE
 
 # One of these that started late would end alone.
 LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_sick_workers.py", "test_early_traces.py",
@@ -8,18 +12,19 @@ LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_sick_workers.py", 
                  "test_searches.py", "test_damage.py", "test_limits.py", "test_night.py"]
 
 
+def pytest_configure():
+    os.environ["TZ"] = HOME_ZONE
+    time.tzset()
+
+
 def pytest_itemcollected(item):
-    """Tests run side by side, but those of a file with a PORT share it, and so run in a row."""
-    if hasattr(item.module, "PORT"):
+    """Tests run side by side, but those that share their file's ports run in a row."""
+    if hasattr(item.module, "PORT") or {"start_cluster", "start_shared_cluster"} & set(item.fixturenames):
         item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
-    owners = {}
-    for module in {item.module for item in items if hasattr(item.module, "PORT")}:
-        if (owner := owners.setdefault(module.PORT, module)) is not module:
-            raise pytest.UsageError(f"{owner.__name__} and {module.__name__} have the same PORT")
     items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
 
 

@@ -71,10 +71,12 @@ class Node:
         self.notice_s = 0  # How much longer than others it may take to obey SIGTERM.
 
     def start(self, program=RINGCHECK, name=None, flags=()):
+        """Linux may share the processors out by session, so it gets one of its own."""
         named = ["--name", name or self.name] if self.index is None else flags
         with open(self.log, "a") as log:
             self.process = subprocess.Popen([*self.prefix, program, *map(str, self.arguments), *named],
-                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                            start_new_session=True)
 
     def children(self):
         with contextlib.suppress(OSError):

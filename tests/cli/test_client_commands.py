@@ -6,8 +6,9 @@ from xml.etree import ElementTree
 import pytest
 from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, RESULT_KEYS, ROOT,
                          WEAK_SAFE, cluster_option, one_line, run, run_json)
+from ports import first_port_of
 
-PORT = 27100
+PORT = first_port_of(__file__)
 TOO_WIDE = """fabric { } host h { mem m[16384]: 0..1 << 40; }
 process p on h { var v[16384]: 0..1 << 40; for (i in 0..16383) { v[i] = m[i]; m[i] = v[16383 - i] + i; } }"""
 

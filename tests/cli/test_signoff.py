@@ -6,9 +6,10 @@ import shutil
 
 import pytest
 from cli_support import LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, cluster_option, run, run_json
+from ports import first_port_of
 from selenium.webdriver.common.by import By
 
-PORT = 22500
+PORT = first_port_of(__file__)
 RING = "fetch-add-tail.ring"
 OLD_BUG = {"file": RING, "params": {"BUG": "BLIND_RETRY"}, "expect": "violation"}
 

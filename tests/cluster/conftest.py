@@ -1,21 +1,43 @@
-"""Fixtures for tests on real processes. Files run in parallel, so each sets a PORT of its own."""
+"""Fixtures for tests on real processes. Files run in parallel, each on ports of its own."""
 import shutil
 
 import pytest
-from local_cluster import LocalCluster, eventually
+from local_cluster import COORDINATORS, LocalCluster, eventually
+from ports import PORTS_OF_A_FILE, first_port_of
 from worker_support import workers
+
+running = []
+FAILED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.failed:
+        item.stash[FAILED] = True
+        report.sections += [(f"the cluster in {cluster.dir}", cluster.account()) for cluster in running]
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_teardown(item):
+    """A test that fails may leave jobs running and nodes dead. So the next one gets new shared fixtures."""
+    if item.stash.get(FAILED, False):
+        item.session._setupstate.teardown_exact(None)
 
 
 def started_clusters(request, folders):
     clusters = []
 
     def start(workers, *arguments, port_offset=0):
-        clusters.append(LocalCluster(folders.mktemp("cluster"), request.module.PORT + port_offset))
+        assert port_offset + 3 * len(COORDINATORS) + workers <= PORTS_OF_A_FILE
+        clusters.append(LocalCluster(folders.mktemp("cluster"), first_port_of(request.path) + port_offset))
+        running.append(clusters[-1])
         clusters[-1].up("--workers", workers, *arguments)
         return clusters[-1]
 
     yield start
     for cluster in clusters:
+        running.remove(cluster)
         cluster.down()
         # Each etcd sets 128 MB aside. The logs stay, for a look after a failure.
         for folder in [*cluster.dir.glob("*/etcd*/**/member"), *cluster.dir.glob("worker-*")]:

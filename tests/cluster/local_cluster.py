@@ -1,10 +1,8 @@
-"""A cluster that `ringcheck up` starts, with the means to call it and to harm it.
-
-Linux may share the processors out by session. So a node that a test starts gets one of its own, as from `up`.
-"""
+"""A cluster that `ringcheck up` starts, with the means to call it and to harm it."""
 import contextlib
 import http.client
 import http.server
+import inspect
 import json
 import os
 import signal
@@ -30,11 +28,23 @@ def of_fixed_length(file, folder):
     return folder / file.name
 
 
+def described(condition):
+    """Its text, and the variables of the test that it reads."""
+    if not inspect.isfunction(condition):
+        return repr(condition)
+    cells = zip(condition.__code__.co_freevars, condition.__closure__ or ())
+    seen = []
+    for name, cell in cells:
+        with contextlib.suppress(ValueError):  # Not yet assigned.
+            seen.append(f"{name} = {cell.cell_contents!r:.500}")
+    return "\n".join([inspect.getsource(condition).strip(), *seen])
+
+
 def eventually(condition, timeout_s=60):
     """The first true value of condition()."""
     deadline = time.monotonic() + timeout_s
     while not (value := condition()):
-        assert time.monotonic() < deadline, "the condition never held"
+        assert time.monotonic() < deadline, f"for {timeout_s} s it gave {value!r}: {described(condition)}"
         time.sleep(0.02)
     return value
 
@@ -88,6 +98,25 @@ class LocalCluster:
             child.kill()
             child.wait()
 
+    def spawn(self, command, own_session=True, **options):
+        """Starts a process, which `down` kills.
+
+        Linux may share the processors out by session. So it gets one of its own, as the nodes of `up` do.
+        """
+        self.children.append(subprocess.Popen(command, start_new_session=own_session, **options))
+        return self.children[-1]
+
+    def account(self):
+        """What the cluster is at, for a test that has failed."""
+        parts = []
+        for route in "/jobs?state=unfinished&limit=5", "/workers", "/cluster":
+            with contextlib.suppress(OSError, ValueError):
+                answers = (self.api(index, "/api/v1" + route, timeout_s=2)[1] for index in COORDINATORS)
+                parts.append(f"{route}: {json.dumps(next(filter(None, answers), None))[:3000]}")
+        for log in sorted(self.dir.glob("logs/*.log")):
+            parts += [f"{log.name}:", *log.read_text(errors="replace").splitlines()[-8:]]
+        return "\n".join(parts)
+
     def nodes(self):
         return {node["name"]: node for node in json.loads(self.file.read_text())["nodes"]}
 
@@ -129,9 +158,8 @@ class LocalCluster:
         node = listing["nodes"][index]
         with open(log_path or self.dir / "logs" / f"{node['name']}.log", "a") as log:
             flags = ["--cluster", self.file, "--dir", node["dir"], "--index", str(index), *arguments]
-            self.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags], stdout=log, stderr=log,
-                                                  start_new_session=own_session))
-        node["pid"] = self.children[-1].pid
+            process = self.spawn([RINGCHECK, "coordinator", *flags], own_session, stdout=log, stderr=log)
+        node["pid"] = process.pid
         self.write_listing(listing)
         eventually(lambda: self.api(index, "/api/v1/cluster")[0] == 200)
 
@@ -145,10 +173,10 @@ class LocalCluster:
     def admin_token(self):
         return (self.dir / "credentials" / "token").read_text().strip()
 
-    def exchange(self, index, path, body=None, token=None, headers=None):
+    def exchange(self, index, path, body=None, token=None, headers=None, timeout_s=90):
         """The response of one coordinator, and its bytes. A body makes it a POST; token="" sends none."""
         token = self.admin_token() if token is None else token
-        connection = http.client.HTTPConnection("127.0.0.1", self.address(index)["api_port"], timeout=90)
+        connection = http.client.HTTPConnection("127.0.0.1", self.address(index)["api_port"], timeout_s)
         try:
             data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
             connection.request("GET" if data is None else "POST", path, data,
@@ -192,10 +220,10 @@ class LocalCluster:
             finally:
                 server.shutdown()
 
-    def api(self, index, path, body=None, token=None):
+    def api(self, index, path, body=None, token=None, timeout_s=90):
         """The status and the JSON of an answer, or (0, None) without one."""
         try:
-            response, data = self.exchange(index, path, body, token)
+            response, data = self.exchange(index, path, body, token, timeout_s=timeout_s)
         except (OSError, http.client.HTTPException):
             return 0, None
         return response.status, json.loads(data)

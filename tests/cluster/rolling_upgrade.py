@@ -103,7 +103,7 @@ def restart_worker(cluster, number):
     command = [RINGCHECK, "worker", "--cluster", cluster.file, "--dir", node["dir"], "--name", node["name"],
                "--port", str(PORT + 9 + number), "--memory", "1G"]
     with open(cluster.dir / "logs" / f"{node['name']}.log", "a") as log:
-        cluster.children.append(subprocess.Popen(command, stdout=log, stderr=log))
+        cluster.spawn(command, stdout=log, stderr=log)
     node["pid"] = cluster.children[-1].pid
     cluster.write_listing(listing)
 

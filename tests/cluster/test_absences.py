@@ -4,8 +4,6 @@ import time
 
 from local_cluster import eventually, lanes
 
-PORT = 25600
-
 
 def test_half_of_a_group_is_paused_for_twelve_seconds(start_cluster):
     cluster = start_cluster(5, "--worker-memory", "512M")

@@ -11,8 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
 
-PORT = 26200
-
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, eventually, is_alive, litmus_job
+from zones import EARLY_ZONE, LATE_ZONE
 
-PORT = 27700
 DEEP = "param N = 3; fabric { } host a { } stream s: N; process p on a { for (n in 1..N) { deliver(s, n); } }"
 LATE_BUG = """param N = 3;
 fabric { }
@@ -233,11 +233,11 @@ def test_a_report_has_a_helper_compile_its_texts(start_cluster, monkeypatch):
         return int(stat_of(cluster.nodes()["coordinator-1"]["pid"])[8])
 
     text = "fabric { } host h { mem x: 0..1; } process p on h { for (i in 0..N) { if (i == 2) {\nx = 1;\n}}}"
-    monkeypatch.setenv("TZ", "WEST+12")
+    monkeypatch.setenv("TZ", EARLY_ZONE)
     cluster = start_cluster(1, port_offset=40)
     finished(cluster, job_of(text.replace("N", "3")))
     cluster.down()
-    monkeypatch.setenv("TZ", "EAST-12")  # The next night.
+    monkeypatch.setenv("TZ", LATE_ZONE)  # The next night.
     cluster.up()
     finished(cluster, job_of(text.replace("N", "1")))
     before = helpers_page_faults()

@@ -9,7 +9,6 @@ from test_founding import found, lose_all_disks
 from test_gate import assert_everyone_has, obey, refusal, save_job
 from test_operator import await_restore, back_up, put_in, start
 
-PORT = 26850
 WENT_BACK = "gone back in time"
 
 
@@ -28,8 +27,8 @@ def put_all_in(cluster, source):
 
 def start_worker(cluster, program=RINGCHECK):
     """`up` would wait for the coordinators."""
-    return subprocess.Popen([program, "worker", "--cluster", cluster.file, "--dir",
-                             cluster.dir / "worker-0", "--port", "0", "--memory", "256M"])
+    return cluster.spawn([program, "worker", "--cluster", cluster.file, "--dir",
+                          cluster.dir / "worker-0", "--port", "0", "--memory", "256M"])
 
 
 def await_refusal(cluster):
@@ -69,7 +68,7 @@ def test_old_disks_wait_for_a_restore_which_ends_the_witnesses_hold(start_cluste
         done = cluster.run("status")
         assert done.returncode == 4 and WENT_BACK in done.stderr
     elif witness == "a restarted worker":
-        cluster.children.append(start_worker(cluster))
+        start_worker(cluster)
     await_refusal(cluster)
     if witness == "a restarted worker":
         cluster.children[-1].kill()
@@ -101,7 +100,7 @@ def test_a_worker_of_another_build_is_a_witness_too(start_cluster, tmp_path):
     await_workers_bookmark(cluster)
     cluster.kill(*COORDINATORS, "worker-0")
     put_all_in(cluster, tmp_path)
-    cluster.children.append(start_worker(cluster, other))
+    start_worker(cluster, other)
     other.unlink()
     await_refusal(cluster)
 

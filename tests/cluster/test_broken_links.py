@@ -5,8 +5,9 @@ import sys
 
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
+from ports import first_port_of
 
-PORT = 26600
+PORT = first_port_of(__file__)
 INSIDE = "RINGCHECK_TEST_HAS_ITS_OWN_NETWORK"
 UNSHARE = ["unshare", "--map-root-user", "--net", "sh", "-c"]
 PEER_PORTS = [PORT + 3 * index + 2 for index in COORDINATORS]

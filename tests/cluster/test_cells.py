@@ -3,7 +3,6 @@ import pytest
 from local_cluster import RINGCHECK, ROOT, eventually
 from worker_support import start_worker, workers
 
-PORT = 20000
 INBOX = [ROOT / "bench/wide-night/shared-inbox.ring", "-DCLIENTS=2"]
 PROOF = [*INBOX, "-DSLOTS=7", "-DMESSAGES=7"]
 ANSWER = "verdict", "states", "digest", "coverage", "method"

@@ -3,7 +3,6 @@ import pytest
 from local_cluster import ROOT, eventually
 from test_sick_workers import start_worker
 
-PORT = 29900
 SAME = ("verdict", "reason", "method", "states", "digest", "violation", "caveats", "params")
 # Each part counts twice up to SIDE, in any order, so the whole has the square of a part's states.
 PARTS = """param SIDE = 120;

@@ -4,9 +4,7 @@ import shutil
 from pathlib import Path
 
 from local_cluster import COORDINATORS, eventually
-from worker_support import LANES, workers
-
-PORT = 25350
+from worker_support import LANES, finish, start_job, workers
 
 
 def said_of(cluster, job, pattern):
@@ -20,6 +18,18 @@ def leader_of(cluster, job):
                for line in log.read_text().splitlines() if f"job {job} begins" in line)[1]
 
 
+def await_new_group(cluster, job, losses):
+    """A level closes only once every member has the plan. The first rise may be old news."""
+    def view():
+        now = cluster.call(0, f"/jobs/{job}")
+        assert now["state"] != "finished" and now["recoveries"] <= losses, now
+        return now
+
+    seen = eventually(lambda: (now := view())["recoveries"] == losses and now["workers"] == 2 and now)
+    for _ in range(2):
+        seen = eventually(lambda: (now := view())["states"] > seen["states"] and now)
+
+
 def start_job_with_a_checkpoint(cluster):
     """A light job takes none until it has met four losses. Gives the job and that level."""
     [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=38", "--workers", 2, "--no-reuse",
@@ -29,7 +39,7 @@ def start_job_with_a_checkpoint(cluster):
     for losses in range(1, 5):
         cluster.kill(leader_of(cluster, job))
         cluster.up("--workers", 3, "--worker-memory", "1G")
-        eventually(lambda: len(said_of(cluster, job, "begins .*: a member was lost")) == losses)
+        await_new_group(cluster, job, losses)
     eventually(lambda: said_of(cluster, job, "has a checkpoint"))
     level = min(map(int, said_of(cluster, job, r"has a checkpoint of level (\d+)")))
     return job, level
@@ -62,3 +72,14 @@ def test_a_job_goes_on_after_every_node_is_killed(cluster):
     cluster.kill(*COORDINATORS, *workers(cluster))
     cluster.up("--workers", 3, "--worker-memory", "1G")
     expect_to_go_on_from(cluster, job, level, before)
+
+
+def test_leaders_that_are_killed_as_they_begin_change_no_answer(cluster):
+    """Each dies once it has sent its plan, which the next leader may not have had."""
+    job, _ = start_job(cluster, 2)
+    for _ in range(4):
+        plans = len(said_of(cluster, job, "begins"))
+        cluster.kill(leader_of(cluster, job))
+        cluster.up("--workers", 3, "--worker-memory", "1G")
+        eventually(lambda: len(said_of(cluster, job, "begins")) > plans)
+    assert finish(cluster, job)["recoveries"] >= 1

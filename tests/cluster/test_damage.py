@@ -19,7 +19,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
 
-PORT = 26700
 PAGE_BYTES = 4096
 
 

@@ -7,8 +7,8 @@ from harness.browser import chromium
 from local_cluster import ROOT, eventually, litmus_job
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
+from zones import EARLY_ZONE, LATE_ZONE
 
-PORT = 27500
 IDS = "#jobs td.id"
 MARKUP = "<img src=x id=injected></script>&amp;"
 LANES = ROOT / "examples/lanes.ring"
@@ -163,12 +163,12 @@ def test_a_night_opens_with_what_is_unexpected(page, cluster):
 
 
 def test_a_night_tells_what_changed_since_the_one_before(browser, start_cluster, monkeypatch):
-    monkeypatch.setenv("TZ", "WEST+12")  # A day behind the zone that follows.
+    monkeypatch.setenv("TZ", EARLY_ZONE)
     cluster = start_cluster(1, port_offset=50)
     before, _ = finish(cluster, "max", job_of(LANES, file="ring"), job_of(LANES, file="same"))
     night = cluster.call(0, f"/jobs/{before}")["night"]
     cluster.down()
-    monkeypatch.setenv("TZ", "EAST-12")
+    monkeypatch.setenv("TZ", LATE_ZONE)
     cluster.up()
     finish(cluster, "max", litmus_job(tags={"expect": "violation"}), job_of(LANES, file="same"))
     page = Dashboard(browser, cluster).sign_in()

@@ -8,8 +8,6 @@ from test_bookmarks import WENT_BACK, back_up_all, put_all_in
 from test_damage import damage_value, database
 from test_operator import folder
 
-PORT = 24600
-
 
 @pytest.fixture
 def cluster(start_cluster, browser):

@@ -5,8 +5,8 @@ import pytest
 from dashboard_page import Dashboard
 from local_cluster import ROOT, eventually, litmus_job
 from selenium.webdriver.common.keys import Keys
+from zones import EARLY_ZONE, LATE_ZONE
 
-PORT = 28800
 PICKY = 'param N = 2; require N >= 2, "small"; fabric { } host h { mem x: 0..3; } process p on h { x = N; }'
 
 
@@ -75,7 +75,7 @@ def pretend_running(page, job):
 
 
 def test_a_part_of_a_night_is_neither_green_nor_unchanged(browser, start_cluster, monkeypatch):
-    monkeypatch.setenv("TZ", "WEST+12")
+    monkeypatch.setenv("TZ", EARLY_ZONE)
     cluster = start_cluster(1, port_offset=50)
     finished(cluster, {"variant": variant_of(), "file": "regresses"})
     for _ in range(2):
@@ -84,7 +84,7 @@ def test_a_part_of_a_night_is_neither_green_nor_unchanged(browser, start_cluster
     page.expect(".tally.incomplete", "leaves out the night's oldest 1 job")
     browser.get("about:blank")
     cluster.down()
-    monkeypatch.setenv("TZ", "EAST-12")
+    monkeypatch.setenv("TZ", LATE_ZONE)
     cluster.up()
     finished(cluster, litmus_job(file="regresses"))
     page = Dashboard(browser, cluster).sign_in()

@@ -10,7 +10,6 @@ import pytest
 from harness.processes import children
 from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually
 
-PORT = 27300
 RING = ROOT / "bench" / "failover-ring.ring"
 # Its search takes far longer than any test.
 DEEP = [RING, "-DSETTLE=0", "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200"]

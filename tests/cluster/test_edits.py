@@ -3,7 +3,6 @@ import json
 
 import pytest
 
-PORT = 29700
 TEXT = """param N = 1;
 require N != 2;
 fabric { }

@@ -7,7 +7,7 @@ from first_release import FILES
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster
 from old_store import assert_store_is_whole
 
-PORT = 29400
+PORT = 29400  # The old store names it.
 OLDER_FABRIC = "found on version 1 of the fabric"
 
 

@@ -9,7 +9,6 @@ from test_bookmarks import await_refusal, back_up_all, bookmark_of, put_all_in
 from test_gate import assert_everyone_has, obey, refusal, save_job
 from test_operator import await_restore, folder, put_in, serves_unless, start
 
-PORT = 24300
 FORKED = "each has saved what the other lacks"
 
 

@@ -6,8 +6,6 @@ from local_cluster import COORDINATORS, eventually, litmus_job
 from test_gate import assert_everyone_has, obey, refusal, save_job
 from test_operator import await_restore, etcd_after, folder, put_in, start
 
-PORT = 26800
-
 
 @pytest.fixture
 def cluster(start_cluster):

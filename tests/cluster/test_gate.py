@@ -10,8 +10,9 @@ import time
 
 import pytest
 from local_cluster import COORDINATORS, eventually, is_alive, litmus_job
+from ports import first_port_of
 
-PORT = 26100
+PORT = first_port_of(__file__)
 
 
 @pytest.fixture(scope="module")

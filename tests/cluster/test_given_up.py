@@ -14,7 +14,6 @@ from test_lost_entries import key_of
 from test_operator import await_restore, folder, put_in, serves_unless, start
 from worker_support import workers
 
-PORT = 24400
 # In etcd's log, reads name keys too, at any time. Only a write has a zstd frame behind its key.
 WRITTEN = rb"(?:/0000)?\x12(?s:..?)\x28\xb5\x2f\xfd"
 

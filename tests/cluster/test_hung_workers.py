@@ -9,7 +9,6 @@ from pathlib import Path
 from local_cluster import RINGCHECK, eventually, is_alive
 from worker_support import await_line, finish, start_job, start_worker, workers
 
-PORT = 25450
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
 

@@ -3,7 +3,6 @@ import pytest
 from dashboard_page import Dashboard
 from local_cluster import ROOT, eventually
 
-PORT = 21600
 # Only its smaller sizes have a bug, and no search gets to the end of its own.
 HOPELESS = """param MESSAGES = 3000; param SLOTS = 100; fabric { }
     host h { mem slot[SLOTS]: bool; } stream messages: MESSAGES;

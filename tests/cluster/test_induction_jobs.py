@@ -2,7 +2,6 @@
 import pytest
 from local_cluster import ROOT
 
-PORT = 21900
 RING = [ROOT / "bench/failover-ring.ring", "-DSLOTS=128", "-DDEPTH=256", "-DMESSAGES=any"]
 ANSWER = "verdict", "method", "induction", "coverage", "caveats", "length", "collision_probability"
 

@@ -10,7 +10,6 @@ import pytest
 from harness.processes import children
 from local_cluster import RINGCHECK, ROOT, eventually, is_alive, lanes
 
-PORT = 25900
 LANES = ROOT / "examples" / "lanes.ring"
 SLOW_STEP = ROOT / "tests" / "cli" / "slow-step.ring"
 # Far less than any of these jobs would take, and far more than a loaded machine needs.

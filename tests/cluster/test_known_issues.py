@@ -10,8 +10,6 @@ from test_lost_revocations import revoke_and_found_under_a_new_key
 from test_operator import serves_unless, start
 from worker_support import workers
 
-PORT = 29150
-
 
 @known_bug("050-43-new-hosts-orphan-bookmarks")
 def test_a_command_is_a_witness_though_its_cluster_file_has_both_moved_and_changed(start_cluster, tmp_path):
@@ -45,7 +43,7 @@ def test_a_worker_of_another_build_vouches_for_a_coordinator(start_cluster, tmp_
     build = cluster.call(0, "/cluster")["build"][-16:].encode()
     other.write_bytes(Path(RINGCHECK).read_bytes().replace(build, b"f" * 16))
     other.chmod(0o755)
-    cluster.children.append(start_worker(cluster, other))
+    start_worker(cluster, other)
     other.unlink()
     eventually(lambda: workers(cluster))
     cluster.kill(0)

@@ -7,7 +7,6 @@ from dashboard_page import Dashboard
 from local_cluster import ROOT, eventually
 from night_support import TOO_WIDE
 
-PORT = 24000
 RING = ROOT / "tests/cli/narrow-tail.ring"
 # N=1 takes a moment, and every other size far longer than any test.
 STEEP = """param N = 1; param TOP = N == 1 ? 2 : 30000; fabric { }

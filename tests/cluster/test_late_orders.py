@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
-PORT = 27900
-
 
 def token_of(cluster, *arguments):
     return cluster.run("token", *arguments).stdout.strip()

@@ -2,7 +2,6 @@
 import pytest
 from local_cluster import COORDINATORS, ROOT, eventually
 
-PORT = 26900
 SAME = ("verdict", "reason", "method", "states", "digest", "violation", "caveats", "length", "params")
 # It searches length 0 first. Its proof is large enough to be under way when a fault comes.
 LARGE = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DMESSAGES=any", "-DSLOTS=3", "-DFAULTS=2"]

@@ -1,9 +1,10 @@
 """Long proofs, on real workers."""
+import re
+
 import pytest
 from local_cluster import ROOT, eventually, of_fixed_length
 from worker_support import workers
 
-PORT = 27400
 RING = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DSLOTS=3"]
 STATES = 4_000_000  # Enough that a fast machine is still searching when the fault comes.
 ANSWER = "verdict", "states", "digest", "depth", "levels", "coverage", "method"
@@ -27,10 +28,12 @@ def start_on_all_workers(cluster, proof):
 
     def has_spread():
         # The random runs before the proof have no depth either, and on a slow machine they spread too.
-        is_in_proof = "to try a proof" in (cluster.call(0, f"/jobs/{job}")["purpose"] or "")
+        # Until the proof has states, the view is still theirs.
+        purpose = cluster.call(0, f"/jobs/{job}")["purpose"] or ""
         progress = cluster.call(0, f"/jobs/{job}/progress")
         assert progress["state"] != "finished"
-        return is_in_proof and (progress["workers"], progress["depth"], progress["levels"]) == (3, None, [])
+        return (re.search("to try a proof(?! by induction| for all lengths)", purpose) and progress["states"]
+                and (progress["workers"], progress["depth"], progress["levels"]) == (3, None, []))
 
     eventually(has_spread)
     return job

@@ -8,8 +8,6 @@ from test_damage import damage_etcds_log, damage_value, database, flip, log_of
 from test_gate import renew_token, save_job
 from test_operator import await_restore, folder, put_in, start
 
-PORT = 26870
-
 
 def key_of(number):
     return b"log/%012d" % number

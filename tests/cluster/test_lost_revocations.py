@@ -2,7 +2,6 @@
 import random
 import re
 import shutil
-import subprocess
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually
@@ -11,8 +10,6 @@ from test_founding import found, lose_all_disks
 from test_lost_entries import await_databases, lose
 from test_operator import folder, put_in, start
 from test_revoking import finished, job, revoke, ring_job, state_of
-
-PORT = 24350
 
 
 def await_new_token(cluster):
@@ -53,10 +50,10 @@ def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(star
     if witness == "the command":
         assert cluster.jobs("status", first["job"])[0]["verdict"] is None
     elif witness == "the worker":
-        cluster.children.append(start_worker(cluster))
+        start_worker(cluster)
     elif witness == "another build":
         other = another_build(cluster, tmp_path)
-        cluster.children.append(start_worker(cluster, other))
+        start_worker(cluster, other)
         other.unlink()
     if witness in ("the worker", "another build"):
         eventually(lambda: job(cluster, first["job"])["verdict"] is None)
@@ -70,9 +67,9 @@ def test_a_witness_knows_every_revocation_however_many(start_cluster, tmp_path, 
     back_up_all(cluster, tmp_path)
     names = [random.Random(seed).randbytes(50).hex() for seed in range(32)]
     for number, name in enumerate(names):
-        cluster.children.append(subprocess.Popen([
+        cluster.spawn([
             RINGCHECK, "worker", "--cluster", cluster.file, "--dir", tmp_path / f"w{number}", "--port", "0",
-            "--memory", "256M", "--name", name]))
+            "--memory", "256M", "--name", name])
         eventually(lambda name=name: state_of(cluster, name))
         revoke(cluster, name)
         cluster.children[-1].kill()
@@ -90,7 +87,7 @@ def test_a_witness_knows_every_revocation_however_many(start_cluster, tmp_path, 
     if witness == "the command":
         assert cluster.run("status").returncode == 0
     else:
-        cluster.children.append(start_worker(cluster))
+        start_worker(cluster)
         eventually(lambda: cluster.call(0, "/workers")["revoked"]["names"])
     assert cluster.call(0, "/workers")["revoked"] == revoked
 

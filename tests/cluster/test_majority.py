@@ -13,8 +13,9 @@ from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, LocalCluster, eventually, is_alive, litmus_job
+from ports import first_port_of
 
-PORT = 26300
+PORT = first_port_of(__file__)
 
 
 def others(index):

@@ -6,8 +6,7 @@ from xml.etree import ElementTree
 import pytest
 from local_cluster import COORDINATORS, ROOT, eventually, litmus_job
 from night_support import BROKEN, VARIANT, manifest_of, request_of_killed
-
-PORT = 28600
+from zones import EARLY_ZONE, LATE_ZONE
 
 
 @pytest.fixture(scope="module")
@@ -18,12 +17,12 @@ def cluster(start_shared_cluster):
 @pytest.fixture
 def two_nights(start_cluster, monkeypatch):
     """A cluster, and a function that restarts it a day later by its clock."""
-    monkeypatch.setenv("TZ", "WEST+12")
+    monkeypatch.setenv("TZ", EARLY_ZONE)
     own = start_cluster(1, port_offset=50)
 
     def begin_next_night():
         own.down()
-        monkeypatch.setenv("TZ", "EAST-12")
+        monkeypatch.setenv("TZ", LATE_ZONE)
         own.up()
 
     return own, begin_next_night
@@ -224,11 +223,11 @@ def test_a_run_with_the_next_nights_date_does_not_hide_tonight(cluster, tmp_path
 
 
 def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_cluster, monkeypatch):
-    monkeypatch.setenv("TZ", "AHEAD-14")
+    monkeypatch.setenv("TZ", LATE_ZONE)
     own = start_cluster(1, port_offset=50)
     own.jobs("submit", ROOT / "examples/lanes.ring", "--wait")
     own.down()
-    monkeypatch.setenv("TZ", "BEHIND+12")
+    monkeypatch.setenv("TZ", EARLY_ZONE)
     own.up()
     own.jobs("submit", ROOT / "tests/litmus/blind-retry-ring.ring", "--wait")
     assert own.run("report").returncode == 1

@@ -13,7 +13,6 @@ from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_gate import assert_everyone_has, copy_while_running, obey, refusal, renew_token, save_job
 
-PORT = 26400
 NO_COMMAND = "bring back or replace each one that is unreachable"
 
 
@@ -199,8 +198,8 @@ def test_a_disk_that_takes_no_writes_is_left_out_of_a_cold_round(cluster):
     job = save_job(cluster, 0, 1)  # So that 0 is one of the best two.
     cluster.kill(0, 1)
     script = 'mount --bind -o ro "$1/etcd" "$1/etcd" && exec "$0" coordinator --index 0 --dir "$@"'
-    cluster.children.append(subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script,
-                                              RINGCHECK, folder(cluster, 0), "--cluster", cluster.file]))
+    cluster.spawn(["unshare", "--map-root-user", "--mount", "sh", "-c", script,
+                   RINGCHECK, folder(cluster, 0), "--cluster", cluster.file])
     start(cluster, 1, 2)
     cluster.await_ready(1, 2)
     assert cluster.call(2, f"/jobs/{job['job']}")["key"] == job["key"]
@@ -215,7 +214,7 @@ def test_a_log_that_may_not_be_read_stops_only_its_own_coordinator(cluster, tmp_
     wal.chmod(0)
     command = ["unshare", "--user", RINGCHECK, "coordinator", "--index=2", "--dir", folder(cluster, 2)]
     with open(tmp_path / "log", "w") as log:  # In that namespace even root is held to a file's mode.
-        cluster.children.append(subprocess.Popen([*command, "--cluster", cluster.file], stderr=log))
+        cluster.spawn([*command, "--cluster", cluster.file], stderr=log)
     start(cluster, 0, 1)
     cluster.await_ready(0, 1)
     assert f"cannot read {wal.parent}" in (tmp_path / "log").read_text()

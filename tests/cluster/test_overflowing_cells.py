@@ -2,7 +2,6 @@
 from local_cluster import ROOT, eventually
 from worker_support import workers
 
-PORT = 20300
 PROOF = [ROOT / "bench/wide-night/shared-inbox.ring", "-DCLIENTS=2", "-DSLOTS=7", "-DMESSAGES=8"]
 ANSWER = "verdict", "states", "digest", "coverage", "method"
 

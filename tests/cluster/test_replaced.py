@@ -2,17 +2,18 @@
 import json
 import re
 import shutil
-import subprocess
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually, litmus_job
+from ports import first_port_of
 from test_gate import assert_everyone_has, save_job
 from test_operator import folder
+from zones import EARLY_ZONE, LATE_ZONE
 
-PORT = 23140
+PORT = first_port_of(__file__)
 
 
-@pytest.mark.parametrize("zones", [("WEST+12", "EAST-12"), ("EAST-12", "WEST+12")])
+@pytest.mark.parametrize("zones", [(EARLY_ZONE, LATE_ZONE), (LATE_ZONE, EARLY_ZONE)])
 def test_a_new_one_in_another_time_zone_counts_nights_as_the_others_do(start_cluster, monkeypatch, zones):
     monkeypatch.setenv("TZ", zones[0])
     cluster = start_cluster(0)
@@ -49,7 +50,7 @@ def test_the_old_one_stays_out_and_says_why(start_cluster, index):
 
     etcd_log = (old_folder / "etcd.log").read_bytes()
     flags = ["--cluster", old.file, "--dir", old_folder, "--index", str(index)]
-    cluster.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags]))
+    cluster.spawn([RINGCHECK, "coordinator", *flags])
     eventually(lambda: "if this machine was replaced" in str(old.api(index, "/api/v1/jobs")[1]), 20)
     second = save_job(cluster, *COORDINATORS)
     for job in first, second:

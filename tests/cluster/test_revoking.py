@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import signal
-import subprocess
 import tempfile
 import time
 
@@ -13,7 +12,6 @@ import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually, lanes, litmus_job
 from test_sick_workers import start_worker, workers
 
-PORT = 27200
 RING = """param N = 1;
 fabric { }
 host a { mem x: 0..1; }
@@ -113,7 +111,7 @@ def test_it_comes_back_only_when_the_operator_says_so(start_cluster):
 
     def comes_as(name, folder="own", hears_it=False):
         flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", cluster.dir / folder]
-        cluster.children.append(subprocess.Popen([RINGCHECK, "worker", *flags]))
+        cluster.spawn([RINGCHECK, "worker", *flags])
         new = eventually(lambda: {who: state for who, state in listed().items() if who not in seen})
         seen.extend(new)
         if hears_it:
@@ -148,8 +146,7 @@ def elsewhere(tmp_path):
 def worker_in(cluster, name, folder):
     """Gives its first row in /workers."""
     flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", folder, "--disk", "1G"]
-    process = subprocess.Popen([RINGCHECK, "worker", *flags])
-    cluster.children.append(process)
+    process = cluster.spawn([RINGCHECK, "worker", *flags])
     try:
         yield eventually(lambda: workers(cluster).get(name))
     finally:

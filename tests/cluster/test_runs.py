@@ -12,8 +12,6 @@ from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
 from night_support import BROKEN, TOO_WIDE, VARIANT, holding_proxy, manifest_of, request_of_killed
 
-PORT = 28500
-
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -8,7 +8,6 @@ from harness.examples import expectations
 from harness.local import describe
 from local_cluster import ROOT, eventually, lanes
 
-PORT = 25100
 LANES = ROOT / "examples" / "lanes.ring"
 RING = ROOT / "bench" / "failover-ring.ring"
 # Its loop has no fence, and compiling may take only half of a worker's memory. See docs/modelling.md.

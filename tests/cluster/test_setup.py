@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 from local_cluster import RINGCHECK, LocalCluster, eventually, is_alive
+from ports import first_port_of
 
-PORT = 26500
+PORT = first_port_of(__file__)
 
 
 def make(folder, *arguments):

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from local_cluster import RINGCHECK, ROOT, eventually, litmus_job
 
-PORT = 28340
 # Its one violation is at the far end of some millions of states.
 LATE_BUG = """fabric { stores = 2; }
 host h { mem a: 0..39; mem b: 0..39; mem c: 0..39; }
@@ -73,7 +72,7 @@ def start_worker(cluster, name, *flags, **options):
     command = [RINGCHECK, "worker", "--cluster", cluster.file, "--port", "0", "--name", name,
                "--dir", cluster.dir / f"worker-{name}", *flags]
     with open(cluster.dir / "logs" / f"{name}.log", "w") as log:
-        cluster.children.append(subprocess.Popen(command, stderr=log, start_new_session=True, **options))
+        cluster.spawn(command, stderr=log, **options)
     eventually(lambda: workers(cluster).get(name, {}).get("state") in ("idle", "busy"))
 
 

@@ -7,8 +7,6 @@ import threading
 from local_cluster import RINGCHECK, ROOT, eventually, is_alive
 from worker_support import finish, start_job, start_worker, workers
 
-PORT = 25700
-
 
 def test_a_lone_worker_hands_over_its_job_on_sigterm_and_is_forgotten_once_replaced(cluster, tmp_path):
     job, [name] = start_job(cluster, 1)

@@ -5,7 +5,6 @@ import pytest
 from local_cluster import RINGCHECK, eventually, lanes
 from worker_support import start_worker, workers
 
-PORT = 25800
 PROMPT_S = 2
 DEFAULT_NOTICE_S = 25
 

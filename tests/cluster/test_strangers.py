@@ -1,13 +1,11 @@
 """A process that has worker.key, but that the scheduler did not name for a group."""
 import re
-import subprocess
 import threading
 from pathlib import Path
 
 from local_cluster import RINGCHECK, ROOT, eventually, of_fixed_length
 from worker_support import start_worker, workers
 
-PORT = 28000
 STRANGER = Path(RINGCHECK).resolve().parent / "stranger"
 
 
@@ -27,7 +25,7 @@ def test_it_cannot_speak_for_a_member(start_cluster, tmp_path):
     search = pair.call(0, f"/jobs/{job['job']}")["search"]
     token = re.findall(r"with token (\d+)", "".join(said))[-1]
     address = workers(pair)["member"]["address"]
-    pair.children.append(subprocess.Popen([STRANGER, pair.file, address, job["job"], search, token]))
+    pair.spawn([STRANGER, pair.file, address, job["job"], search, token])
     eventually(lambda: "passes for one of its members" in "".join(said))
     states = progress()["states"]
     eventually(lambda: progress()["states"] > states + 200_000)

@@ -41,7 +41,7 @@ class RemoteCluster(LocalCluster):
     def start(self, name, file, *arguments):
         with open(self.dir / f"{name}.log", "w") as log:
             command = [RINGCHECK, *arguments, "--cluster", file, "--dir", self.dir / name / "data"]
-            self.children.append(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log))
+            self.spawn(list(map(str, command)), stdout=log, stderr=log)
 
     def start_coordinators(self, *flags):
         for index in COORDINATORS:
@@ -196,9 +196,9 @@ class TestOffLoopback:
     def test_a_server_without_tls_never_sees_the_token(self, cluster):
         cluster.upgrade()
         for host in HOSTS:
-            cluster.children.append(subprocess.Popen(
+            cluster.spawn(
                 [sys.executable, "-m", "http.server", "--bind", host, "7400"], cwd=OLD_FILES.parent,
-                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         eventually(lambda: all(map(listens, HOSTS)))
         with captured() as packets:
             cluster.refusal()

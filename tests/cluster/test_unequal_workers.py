@@ -3,8 +3,6 @@ from local_cluster import ROOT
 from test_searches import check_expected_results
 from test_sick_workers import start_worker
 
-PORT = 25160
-
 
 def test_every_litmus_file_gives_its_expected_result(start_cluster):
     """One case of each, since every member compiles it. A violation has more to do in a group."""

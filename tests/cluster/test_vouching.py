@@ -3,17 +3,17 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 
 import pytest
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
+from ports import first_port_of
 from test_bookmarks import start_worker
 from test_gate import assert_everyone_has, obey, refusal, save_job
 from test_operator import await_restore, back_up, folder, notes_in, put_in, serves_unless, start
 
-PORT = 24450
+PORT = first_port_of(__file__)
 
 
 @pytest.fixture
@@ -115,7 +115,7 @@ def test_the_third_returns_as_another_goes(cluster, worker):
     cluster.kill(2, *["worker-0"] * (worker != "runs"))
     cluster.signal("coordinator-0", signal.SIGCONT)
     if worker == "restarts":
-        cluster.children.append(start_worker(cluster))
+        start_worker(cluster)
     elif worker == "is gone":
         obey(cluster, refusal(cluster, 1, "no worker is merely paused or cut off"))
     assert_they_serve(cluster, job, 0, 1)
@@ -225,8 +225,8 @@ def test_a_worker_that_was_out_of_everyones_reach_deposes_nobody(cluster, tmp_pa
         file.with_suffix(".draft").replace(file)
 
     let_it_reach()
-    cluster.children.append(subprocess.Popen([RINGCHECK, "worker", "--cluster", file, "--dir", tmp_path / "w",
-                                              "--port", "0", "--memory", "256M"]))
+    cluster.spawn([RINGCHECK, "worker", "--cluster", file, "--dir", tmp_path / "w",
+                   "--port", "0", "--memory", "256M"])
     time.sleep(8)
     let_it_reach(*set(COORDINATORS) - {leader})
     time.sleep(4)

@@ -4,8 +4,6 @@ import subprocess
 from local_cluster import RINGCHECK, eventually
 from worker_support import LANES, workers
 
-PORT = 25300
-
 
 def test_a_worker_killed_during_a_walk_does_not_change_the_trace(cluster, tmp_path):
     depth = 60_000  # The walk takes thousands of rounds.

@@ -5,7 +5,6 @@ import shutil
 import pytest
 from local_cluster import ROOT, eventually
 
-PORT = 29300
 FLAGGED = ROOT / "tests/cli/flag-behind-data.ring"
 
 

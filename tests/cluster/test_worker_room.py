@@ -1,12 +1,9 @@
 """Workers that are short of memory or disk."""
 import resource
-import subprocess
 from pathlib import Path
 
 from local_cluster import RINGCHECK, ROOT, eventually, lanes
 from worker_support import start_worker, workers
-
-PORT = 25400
 
 
 def peak_bytes(pid):
@@ -45,10 +42,10 @@ def test_a_worker_uses_memory_that_another_program_held_when_it_started(start_cl
     cluster = start_cluster(0, port_offset=20)
     meminfo = tmp_path / "meminfo"
     meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 200000 kB\n")
-    cluster.children.append(subprocess.Popen([
+    cluster.spawn([
         "unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"',
         meminfo, RINGCHECK, "worker", "--cluster", cluster.file, "--port=0", "--disk=20M",
-        "--dir", cluster.dir / "worker-small"]))
+        "--dir", cluster.dir / "worker-small"])
     eventually(lambda: workers(cluster))
     meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 1900000 kB\n")
     (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { mem x: 0..16000000; }

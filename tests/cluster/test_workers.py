@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
+from ports import first_port_of
 from worker_support import LANES, await_line, finish, start_job, start_worker, workers
 
-PORT = 25200
+PORT = first_port_of(__file__)
 
 
 @pytest.mark.parametrize("size, victim", [(2, 0), (2, 1), (1, 0)])

@@ -29,9 +29,7 @@ def finish(cluster, job):
 def start_worker(cluster, program, *flags, file=None, **options):
     command = [program, "worker", "--cluster", file or cluster.file, "--port", "0", *flags]
     # Like Python, it ignores SIGXFSZ.
-    cluster.children.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True,
-                                             restore_signals=False, start_new_session=True, **options))
-    return cluster.children[-1]
+    return cluster.spawn(command, stderr=subprocess.PIPE, text=True, restore_signals=False, **options)
 
 
 def await_line(worker, text):

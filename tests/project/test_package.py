@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from harness import local
+from ports import first_port_of
 
-PORT = 28200
+PORT = first_port_of(__file__)
 
 
 def output(*command, **options):

@@ -13,8 +13,9 @@ from pathlib import Path
 import pytest
 
 from harness import local
+from ports import first_port_of
 
-PORT = 28250
+PORT = first_port_of(__file__)
 BUILD = Path(local.RINGCHECK).resolve().parent
 # The first passes a million states, so its code is compiled again, with optimisation.
 VARIANTS = [("fetch-add-tail.ring", "-DRINGS=2", "-DMESSAGES=10"),
@@ -97,7 +98,7 @@ def test_a_worker_in_a_bare_root_serves_the_archives_coordinators(root, unpacked
     # The C library would stop at the source that it cannot load, if it read this file.
     (root / "etc/nsswitch.conf").write_text("hosts: resolve [UNAVAIL=return] files\n")
     worker = subprocess.Popen([*ringcheck_in(root), "worker", "--cluster", "cluster.json", "--dir", "worker",
-                               "--port", "0", "--memory", "1G"], env={})
+                               "--port", "0", "--memory", "1G"], env={}, start_new_session=True)
     try:
         for variant in VARIANTS:
             output = run(unpacked / "bin/ringcheck", "submit", *variant, *OPTIONS, "--wait",

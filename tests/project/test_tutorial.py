@@ -11,8 +11,9 @@ import subprocess
 from pathlib import Path
 
 from harness import local
+from ports import first_port_of
 
-PORT = int(os.environ.get("TUTORIAL_PORT", 28100))  # scripts/test runs this file twice at once.
+PORT = first_port_of(__file__)
 ROOT = local.BENCH.parent
 BLOCK = re.compile(r"^```(\w+)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
