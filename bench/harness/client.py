@@ -21,8 +21,7 @@ def is_loopback(host: str) -> bool:
 
 
 class Client:
-    def __init__(self, cluster_file: Path, induction: bool = True):
-        self.options = {} if induction else {"induction": False}
+    def __init__(self, cluster_file: Path):
         cluster = json.loads(cluster_file.read_text())
         token_file = cluster_file.parent / cluster["credentials"] / "token"
         token = os.environ.get("RINGCHECK_TOKEN") or token_file.read_text().strip()
@@ -74,7 +73,7 @@ class Client:
         def entry(key: str, job: Job) -> Json:
             variant = {"files": [{"name": job.path.name, "text": job.path.read_text()}],
                        "defines": {name: str(value) for name, value in job.defines.items()}}
-            return {"variant": variant, "key": key, "reuse": False, **self.options,
+            return {"variant": variant, "key": key, "reuse": False,
                     **({"trace": job.trace} if job.trace else {})}
 
         saved = self.call("jobs", {"user": user, "jobs": [entry(*item) for item in jobs.items()]})

@@ -134,7 +134,6 @@ json job_entry(const std::string& file, const Variant& variant, const JobLimits&
   if (limits.workers > 0) entry["workers"] = limits.workers;
   if (limits.assumptions) entry["assumptions"] = true;
   if (limits.exhaustive) entry["exhaustive"] = true;
-  if (limits.no_induction) entry["induction"] = false;
   if (limits.time.max_ms > 0) entry["max_time"] = coordinator::api_time(limits.time.max_ms);
   if (limits.time.finish_by_ms > 0) entry["finish_by"] = coordinator::api_time(limits.time.finish_by_ms);
   if (limits.time.first_trace || limits.time.shortest_trace) entry["trace"] = limits.time.trace_asked();

@@ -26,7 +26,6 @@ struct JobLimits {
   bool assumptions = false;
   bool exhaustive = false;
   TimeLimits time;
-  bool no_induction = false;
 };
 
 // An element of a submission's `jobs`, as yet without its key.

@@ -123,8 +123,8 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   PlanOptions plan{.limits = limits_of(options.max_states, options.max_depth),
                    .exhaustive = options.exhaustive,
                    .shortest_trace = options.time.shortest_trace,
-                   .second_search = !options.no_second_search,
-                   .induces = !options.no_induction && options.without.empty()};
+                   .second_search = !options.no_second_search};
+  plan.induces &= options.without.empty();
   plan.proofs.switched_off = reductions_of(options).switched_off;
   if (options.chooses_steps()) {
     plan.chosen = {.engine = options.engine(),

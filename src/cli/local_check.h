@@ -44,7 +44,6 @@ struct CheckOptions {
   bool all_kinds = false;
   bool assumptions = false;
   bool exhaustive = false;
-  bool no_induction = false;
   // Gains a search without pulling, whose counts equal the reference checker's. Off, since pulling left 4 to
   // 1,189 times fewer states of the coupled protocols than the steps of 0.2.0. Turn it on to test pulling.
   // See journal/pulled-steps.md.

@@ -45,7 +45,6 @@ CheckOptions options_of_entry(const ManifestEntry& listed, CheckOptions options)
   if (listed.states_trace) options.time.ask_for_trace(listed.limits.time.trace_asked());
   options.assumptions |= listed.limits.assumptions;
   options.exhaustive |= listed.limits.exhaustive;
-  options.no_induction |= listed.limits.no_induction;
   options.show = with_files_for(trace_name(listed), options.show);
   options.show.json = true;  // No early trace is printed.
   return options;

@@ -86,9 +86,6 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
     (key == "assumptions"  ? entry.limits.assumptions
      : key == "exhaustive" ? entry.limits.exhaustive
                            : entry.require_covers) = value;
-  } else if (key == "induction") {
-    demand(value.is_boolean(), place, "must be true or false");
-    entry.limits.no_induction = !value.get<bool>();
   } else if (key == "max_states") {
     entry.limits.max_states = manifest_count(value, place, 1e15);
   } else if (key == "max_time") {
@@ -110,7 +107,7 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
   } else {
     demand(key == "workers", place,
            "is not a key of a manifest. A job has file, params, grow, expect, require_covers, assumptions, "
-           "exhaustive, induction, max_states, max_depth, max_time, finish_by, trace and workers");
+           "exhaustive, max_states, max_depth, max_time, finish_by, trace and workers");
     entry.limits.workers = manifest_count(value, place, UINT32_MAX);
   }
 }

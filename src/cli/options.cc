@@ -95,13 +95,6 @@ void add_exhaustive_option(CLI::App& app, bool& exhaustive) {
                "Search the whole variant breadth-first: no proof, parts or random runs");
 }
 
-void add_induction_option(CLI::App& app, bool& no_induction) {
-  // Gains the count and the digest of a large job, and coverage from all of its states. Off, since a search
-  // can take hours where induction takes seconds. Turn it on to time or test the searches. See
-  // journal/induction.md.
-  app.add_flag("--no-induction", no_induction, "Search a large job, even if induction could prove it");
-}
-
 void add_assumptions_option(CLI::App& app, bool& assumptions) {
   // Gains the list of weaker fabrics that break a safe variant. Off, since that is six to ten more searches.
   // Turn it on before you trust a ring on other hardware. See journal/weakenings.md.

@@ -41,7 +41,6 @@ void add_time_options(CLI::App& app, TimeLimits& limits);
 
 void add_assumptions_option(CLI::App& app, bool& assumptions);
 void add_exhaustive_option(CLI::App& app, bool& exhaustive);
-void add_induction_option(CLI::App& app, bool& no_induction);
 
 // --seed, --seconds and --max-steps.
 void add_run_options(CLI::App& app, hunt::RunOptions& runs, double& seconds,

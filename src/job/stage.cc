@@ -1,6 +1,7 @@
 #include "job/stage.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "job/length/length_round.h"
 #include "language/length/length.h"
@@ -45,6 +46,11 @@ const Stage* of_same_job(const Stage* before, const Stage& next) {
 }
 
 }  // namespace
+
+bool is_induction_switched_on() {
+  const char* const value = std::getenv("RINGCHECK_INDUCTION");  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr && std::string_view(value) == "1";
+}
 
 Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts)
     : Stage(std::move(job), options, std::move(facts), nullptr) {}

@@ -23,6 +23,11 @@ struct ChosenSteps {
   bool late_receives = false;
 };
 
+// Whether RINGCHECK_INDUCTION is 1. It gains proofs at sizes that no search reaches. It is off, since the
+// prover is a third copy of the fabric in which readers keep finding false proofs. Turn it on for `check`, or
+// for every worker, to try a size that no search ends. See journal/induction-is-off-again.md.
+bool is_induction_switched_on();
+
 struct PlanOptions {
   SearchLimits limits;
   bool exhaustive = false;      // It has no parts, proofs or random runs, and no `states_to_shorten`.
@@ -37,7 +42,7 @@ struct PlanOptions {
   uint64_t unpriced_states = 250'000;  // A search with no more is not worth the pricing of its states.
   bool hunts = true;                   // Only tests of other rules do without job/rules/hunting.cc.
   uint64_t work_of_a_hunt = 0;         // Only tests set it, so that a small job hunts.
-  bool induces = true;
+  bool induces = is_induction_switched_on();
 };
 
 class Stage {

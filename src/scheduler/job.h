@@ -41,7 +41,6 @@ struct JobSpec {
   bool not_reached = false;  // As Cause::kNotReached.
   JobId weakens = 0;         // The job whose submission asked for this one, if any.
   SharedLimit shared{};
-  bool no_induction = false;
 };
 
 // How a job ended.

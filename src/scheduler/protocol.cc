@@ -25,9 +25,8 @@ T message_in(std::span<const uint8_t> frame) {
 }  // namespace
 
 std::string identity_of(const JobSpec& job) {
-  const std::string bytes =
-      wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth, job.exhaustive,
-                   job.no_induction, job.time.shortest_trace, job.stage, job.attempt);
+  const std::string bytes = wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth,
+                                         job.exhaustive, job.time.shortest_trace, job.stage, job.attempt);
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }

@@ -43,8 +43,7 @@ JobPlan plan_of(const JobSpec& job) {
   return {program,
           {.limits = limits_of(job.max_states, job.max_depth),
            .exhaustive = job.exhaustive,
-           .shortest_trace = job.time.shortest_trace,
-           .induces = !job.no_induction},
+           .shortest_trace = job.time.shortest_trace},
           job.stage};
 }
 

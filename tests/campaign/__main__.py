@@ -1,5 +1,6 @@
 """The campaign's commands. Each exits with 1 if a promise was broken."""
 import argparse
+import os
 import signal
 import subprocess
 import sys
@@ -190,4 +191,6 @@ def parse_options():
 
 if __name__ == "__main__":
     arguments = parse_options()
+    if getattr(arguments, "induced_users", 0):
+        os.environ["RINGCHECK_INDUCTION"] = "1"  # For the workers, and for each `check`.
     sys.exit(arguments.action(arguments))

@@ -99,7 +99,7 @@ def test_a_clean_search_at_smaller_sizes_is_no_verdict_either(tmp_path):
 
 
 def test_an_incomplete_says_what_smaller_sizes_have_shown():
-    done = run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", "--no-induction", status=3)
+    done = run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", status=3)
     text = " ".join(done.stdout.split())
     assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs" in text
 
@@ -120,7 +120,7 @@ SHALLOW = """param MESSAGES = 120; param SLOTS = 100; fabric { }
 def test_an_incomplete_says_early_that_a_proof_is_out_of_reach_and_then_what_the_runs_never_saw(tmp_path):
     (tmp_path / "a.ring").write_text(SHALLOW)
     # The smaller sizes come first, and take 2 s of a fast processor.
-    done = run("check", tmp_path / "a.ring", "--max-time=15s", "--workers=1", "--no-induction", status=3)
+    done = run("check", tmp_path / "a.ring", "--max-time=15s", "--workers=1", status=3)
     assert "That is far beyond the job's limit" in " ".join(done.stderr.split())
     text = " ".join(done.stdout.split())
     assert "random runs met no violation" in text

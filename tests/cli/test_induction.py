@@ -1,4 +1,4 @@
-"""Proofs by induction through `check`."""
+"""Proofs by induction through `check`, which tries them only under RINGCHECK_INDUCTION=1."""
 import json
 import shutil
 import subprocess
@@ -34,9 +34,9 @@ def two_streams(tmp_path):
     return tmp_path / "two.ring", "-DN=any"
 
 
-def check(*arguments, binary=BINARY):
+def check(*arguments, binary=BINARY, switch=(("RINGCHECK_INDUCTION", "1"),)):
     done = subprocess.run([binary, "check", *arguments, "--workers=1"], capture_output=True, text=True,
-                          timeout=LIMIT_S, env=environment())
+                          timeout=LIMIT_S, env={**environment(), **dict(switch)})
     return json.loads(done.stdout) if "--json" in arguments else " ".join(done.stdout.split())
 
 
@@ -73,8 +73,12 @@ def test_a_small_job_makes_no_attempt():
     assert (result["verdict"], result["method"], result.get("induction")) == ("safe", "forms", None)
 
 
-def test_it_is_tried_once_the_forms_have_failed_unless_it_is_switched_off(two_streams):
-    assert check(*two_streams, "--json", "--no-induction").items() >= {"cause": "no_proof"}.items()
+def test_it_is_off_by_default(two_streams):
+    result = check(*two_streams, "--json", switch=())
+    assert (result["cause"], result.get("induction")) == ("no_proof", None)
+
+
+def test_it_is_tried_once_the_forms_have_failed(two_streams):
     assert check(*two_streams).startswith("safe for every N: ")
 
 
@@ -86,13 +90,3 @@ def test_the_result_says_why_there_was_no_proof(two_streams):
 
 def test_the_program_needs_no_other_beside_it(two_streams, tmp_path):
     assert check(*two_streams, "--json", binary=shutil.copy(BINARY, tmp_path))["method"] == "induction"
-
-
-def test_a_manifest_can_switch_it_off(two_streams, tmp_path):
-    job = {"file": "two.ring", "params": {"N": "any"}}
-    for induction, verdict in (True, "safe"), (False, "incomplete"):
-        manifest = {"induction": induction, "jobs": [{**job, "expect": verdict}]}
-        (tmp_path / "night.json").write_text(json.dumps(manifest))
-        done = subprocess.run([BINARY, "check", tmp_path / "night.json"], capture_output=True, text=True,
-                              timeout=LIMIT_S, env=environment())
-        assert done.returncode == 0, done.stdout + done.stderr

@@ -15,7 +15,7 @@ from harness.processes import children
 
 RING = ROOT / "bench/failover-ring.ring"
 HOPELESS_IF_WEAKER = ROOT / "tests/cli/hopeless-if-weaker.ring"
-HOPELESS = [RING, "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200", "--no-induction"]
+HOPELESS = [RING, "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200"]
 
 
 def manifest_of(tmp_path, **keys):

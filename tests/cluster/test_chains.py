@@ -51,7 +51,7 @@ def test_parts_decide_a_job_whose_whole_does_not_fit(cluster, parts, workers):
 
 def test_the_search_of_a_part_is_the_search_that_the_scheduler_sees(cluster, parts):
     """So it takes checkpoints, and is set aside for a new job, as any other."""
-    [job] = cluster.jobs("submit", parts, "-DSIDE=20000", "--workers", 2, "--no-reuse", "--no-induction")
+    [job] = cluster.jobs("submit", parts, "-DSIDE=20000", "--workers", 2, "--no-reuse")
     eventually(lambda: (cluster.call(0, f"/jobs/{job['job']}")["depth"] or 0) > 1000, timeout_s=200)
     cluster.run("cancel", job["job"])
 

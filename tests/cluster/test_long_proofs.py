@@ -49,7 +49,7 @@ def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, proof, c
 
 def test_one_that_is_cancelled_says_that_it_was_in_a_proof(cluster, tmp_path):
     ring = of_fixed_length(RING[0], tmp_path), *RING[1:], "-DMESSAGES=1000000"
-    job = start_on_all_workers(cluster, [*ring, "--no-induction"])
+    job = start_on_all_workers(cluster, ring)
     cluster.run("cancel", job)
     [result] = cluster.jobs("wait", job)
     assert (result["verdict"], result["method"]) == ("incomplete", "proof")

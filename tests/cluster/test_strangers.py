@@ -16,7 +16,7 @@ def test_it_cannot_speak_for_a_member(start_cluster, tmp_path):
     threading.Thread(target=said.extend, args=(member.stderr,), daemon=True).start()
     eventually(lambda: len(workers(pair)) == 2)
     ring = of_fixed_length(ROOT / "examples/credit-ring.ring", tmp_path)
-    [job] = pair.jobs("submit", ring, "-DMESSAGES=100000000", "--workers", 2, "--no-induction")
+    [job] = pair.jobs("submit", ring, "-DMESSAGES=100000000", "--workers", 2)
 
     def progress():
         return pair.call(0, f"/jobs/{job['job']}/progress")

@@ -43,7 +43,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
       "exhaustive": true, "reuse": false, "identity": "i", "meaning": "m", "submitted_ms": 8, "night": "n",
       "assumptions": true, "weakenings": {"c": "d"}, "weakens": 1, "build": "b", "states_usual_depth": true,
       "time": {"max_ms": 18, "finish_by_ms": 19, "first_trace": true, "shortest_trace": false},
-      "rung": {"ladder": "l", "parameter": "N", "size": 2, "asked": 20}, "no_induction": true}],
+      "rung": {"ladder": "l", "parameter": "N", "size": 2, "asked": 20}}],
     "endings": [{"job": 2, "verdict": "safe", "states": 9, "result": "r", "trace": "t", "build": "b",
       "reused_from": 1, "finished_ms": 10, "weakened": [3], "cut_short": true, "other_text": true,
       "weakenings": {"e": "f"}, "searched_by": [{"name": "w", "id": "1", "former": ["0"]}], "attempt": 1,

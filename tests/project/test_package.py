@@ -56,8 +56,7 @@ def test_it_runs_a_night(usr, tmp_path):
     finally:
         output(ringcheck, "down", "--dir", cluster)
     jobs = [json.loads(line) for line in status.stdout.splitlines()]
-    assert len(jobs) == 29
-    assert [job["method"] for job in jobs if job["params"]["SLOTS"] == 128] == ["induction"] * 7
+    assert len(jobs) == 22
     for job in jobs:
         assert job["verdict"] == ("safe" if job["params"]["BUG"] == "NONE" else "violation")
 

@@ -143,6 +143,6 @@ def test_no_compiler_cache_can_give_the_binary_an_older_prover():
 
 def test_the_binary_proves_by_induction_in_a_bare_root(root):
     ring = "pull-credits.ring", "-DSLOTS=128", "-DDEPTH=256", "-DMESSAGES=any", "--json", "--workers=1"
-    bare, usual = (json.loads(run(*program, "check", *ring, cwd=local.EXAMPLES))
+    bare, usual = (json.loads(run(*program, "check", *ring, cwd=local.EXAMPLES, RINGCHECK_INDUCTION="1"))
                    for program in (ringcheck_in(root), [BUILD / "ringcheck"]))
     assert bare.items() >= {"verdict": "safe", "method": "induction", "induction": usual["induction"]}.items()

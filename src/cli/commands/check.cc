@@ -116,7 +116,6 @@ Action define_check(CLI::App& app) {
   add_time_options(app, options->time);
   add_assumptions_option(app, options->assumptions);
   add_exhaustive_option(app, options->exhaustive);
-  add_induction_option(app, options->no_induction);
   add_result_options(app, options->show);
   add_trace_options(app, options->show);
   add_junit_option(app, command->junit);

@@ -190,7 +190,6 @@ Action define_submit(CLI::App& app) {
   app.add_flag("--no-reuse", options->no_reuse, "Search even if an identical job has a result");
   add_assumptions_option(app, options->limits.assumptions);
   add_exhaustive_option(app, options->limits.exhaustive);
-  add_induction_option(app, options->limits.no_induction);
   app.add_flag("--wait", options->wait, "Wait for the verdicts, and exit with their status");
   add_result_options(app, options->show);
   add_client_options(app, options->client);

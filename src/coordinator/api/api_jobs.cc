@@ -42,7 +42,6 @@ json options_of(const Submission& job) {
   const SearchLimits defaults;
   if (job.max_states != defaults.max_states) options["max_states"] = job.max_states;
   if (stated_depth(job) != 0) options["max_depth"] = job.max_depth;
-  if (job.no_induction) options["induction"] = false;
   if (job.workers > 0) options["workers"] = job.workers;
   if (job.time.max_ms > 0) options["max_time"] = api_time(job.time.max_ms);
   if (job.time.finish_by_ms > 0) options["finish_by"] = api_time(job.time.finish_by_ms);

@@ -63,8 +63,8 @@ Variant read_variant(const json& object) {
 
 Fields job_fields(const json& object) {
   return {object,
-          {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "exhaustive", "induction",
-           "reuse", "assumptions", "tags", "max_time", "finish_by", "trace", "rung"}};
+          {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "exhaustive", "reuse",
+           "assumptions", "tags", "max_time", "finish_by", "trace", "rung"}};
 }
 
 int64_t read_ms(const Fields& fields, const char* name, int64_t most_ms) {
@@ -141,7 +141,6 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
                  .states_usual_depth = max_depth == kUsualMaxDepth,
                  .workers = static_cast<uint32_t>(fields.count("workers", 0, kMaxGroupSize).value_or(0)),
                  .exhaustive = fields.flag("exhaustive").value_or(false),
-                 .no_induction = !fields.flag("induction").value_or(true),
                  .reuse = fields.flag("reuse").value_or(true),
                  .assumptions = assumptions,
                  .weakenings = std::move(weakenings),

@@ -40,8 +40,7 @@ Submission add_job(const JobIndex& index, Submission job, Change& change) {
 
 // What a job's result depends on, though its identity lacks it.
 std::string finer_points(const Submission& job) {
-  return std::string(job.states_usual_depth ? "/stated" : "") + (job.time.shortest_trace ? "/shortest" : "") +
-         (job.no_induction ? "/searched" : "");
+  return std::string(job.states_usual_depth ? "/stated" : "") + (job.time.shortest_trace ? "/shortest" : "");
 }
 
 // A build has one fabric, so no result is reused from another fabric.
@@ -649,7 +648,6 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.back().time = index.find(id)->time();
       specs.back().has_trace = index.find(id)->early.has_value();
       specs.back().weakens = job.weakens;
-      specs.back().no_induction = job.no_induction;
       if (const Job* safe = index.find(job.weakens); safe != nullptr && job.time.max_ms > 0)
         specs.back().shared = limit_of_weakenings(index, *safe);
       add_lower_rungs(index, specs.back());

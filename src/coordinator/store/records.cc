@@ -24,7 +24,7 @@ namespace ringcheck::coordinator {
 
 RINGCHECK_RECORD(Submission, job, user, key, file, text, text_bytes, defines, params, tags, max_states,
                  max_depth, workers, exhaustive, reuse, identity, submitted_ms, night, assumptions,
-                 weakenings, weakens, meaning, build, time, rung, states_usual_depth, no_induction)
+                 weakenings, weakens, meaning, build, time, rung, states_usual_depth)
 RINGCHECK_RECORD(SavedResult, job, verdict, states, result, trace, build, reused_from, finished_ms, weakened,
                  cut_short, other_text, weakenings, searched_by, attempt, elapsed_ms, not_reached)
 RINGCHECK_RECORD(WorkerRevocation, name, ids, undo, at_ms)

@@ -55,7 +55,6 @@ struct Submission {
   bool states_usual_depth = false;  // Without this, a `max_depth` of kUsualMaxDepth was not stated.
   uint32_t workers = 0;
   bool exhaustive = false;
-  bool no_induction = false;
   bool reuse = true;
   std::string identity;  // A hash of its files, defines, limits and `exhaustive`.
   std::string meaning;   // The same without comments and spacing. Empty before 0.3.0.
