@@ -36,10 +36,11 @@ BookmarkFile::BookmarkFile(std::filesystem::path path) : path_(std::move(path)) 
   if (!has_only_words_and_dots(bar_list_)) bar_list_.clear();
 }
 
-void BookmarkFile::inherit(const std::filesystem::path& from, const std::filesystem::path& to) {
+void BookmarkFile::inherit(const std::filesystem::path& from, const std::filesystem::path& to,
+                           std::filesystem::copy_options which) {
   std::error_code ignored;
   for (const char* suffix : {"", kListSuffix})
-    std::filesystem::copy_file(from.string() + suffix, to.string() + suffix, ignored);
+    std::filesystem::copy_file(from.string() + suffix, to.string() + suffix, which, ignored);
 }
 
 void BookmarkFile::keep_bar_list(const std::string& list) {

@@ -21,8 +21,9 @@ class BookmarkFile {
   // With an empty path, both last as long as this object.
   explicit BookmarkFile(std::filesystem::path path);
 
-  // Copies those of the files at one path that the other lacks.
-  static void inherit(const std::filesystem::path& from, const std::filesystem::path& to);
+  // Copies the files at one path to the other: by default, only those that it lacks.
+  static void inherit(const std::filesystem::path& from, const std::filesystem::path& to,
+                      std::filesystem::copy_options which = {});
 
   // Empty if there is none. Otherwise a line of letters, digits and dots.
   const std::string& text() const { return text_; }

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/service_limits.h"
+#include "cli/bookmark_path.h"
 #include "cli/terminal.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
@@ -104,36 +105,6 @@ bool is_local(const ClusterFile& cluster) {
          std::ranges::all_of(cluster.coordinators, net::is_loopback, &CoordinatorAddress::host);
 }
 
-// A copy of a cluster has the same keys and the same first entries, so it must not share a bookmark with its
-// original. It has another file. Addresses and keys may change, above all when a backup is restored. A file
-// at a new path takes over the bookmark of the last one with the same keys and addresses.
-std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterFile& cluster) {
-  namespace fs = std::filesystem;
-  const auto variable = [](const char* name) {
-    return fs::path(std::getenv(name) == nullptr ? "" : std::getenv(name));
-  };
-  fs::path state = variable("XDG_STATE_HOME");
-  if (!state.is_absolute()) state = variable("HOME") / ".local" / "state";
-  if (!state.is_absolute()) return {};
-  const auto path_for = [&](const std::string& name) {
-    return state / "ringcheck" / ("bookmark-" + coordinator::content_hash(name));
-  };
-  const std::string file = fs::absolute(options.cluster).lexically_normal();
-  const std::string addresses = json(cluster).at("coordinators").dump();
-  const fs::path own = path_for(file);
-  const fs::path last_used = path_for(cluster.authority + addresses);
-  std::error_code ignored;
-  if (const fs::path last = fs::read_symlink(last_used, ignored); last != own.filename()) {
-    if (!last.empty()) BookmarkFile::inherit(own.parent_path() / last, own);
-    fs::create_directories(own.parent_path(), ignored);
-    fs::remove(last_used, ignored);
-    fs::create_symlink(own.filename(), last_used, ignored);
-  }
-  const fs::path of_release_050 = path_for(file + addresses);
-  BookmarkFile::inherit(of_release_050, own);
-  return own;
-}
-
 std::string request_body(const json& body) {
   return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -143,7 +114,7 @@ std::string request_body(const json& body) {
 Client::Client(const ClientOptions& options)
     : cluster_(cluster_of(options)),
       token_(cluster_.token()),
-      bookmark_(bookmark_path(options, cluster_)),
+      bookmark_(bookmark_path(options.cluster, cluster_)),
       tls_(options.plain_http || is_local(cluster_) ? nullptr : net::tls_of_client(cluster_)),
       patience_s_(options.patience_s),
       current_(std::random_device()() % cluster_.coordinators.size()) {}

@@ -114,6 +114,13 @@ std::string to_pem(const Certificate& certificate) {
   return pem;
 }
 
+std::string key_digest(const Certificate& certificate) {
+  std::vector<uint8_t> digest(EVP_MD_get_size(EVP_sha256()));
+  ensure(X509_pubkey_digest(certificate.get(), EVP_sha256(), digest.data(), nullptr) == 1,
+         "OpenSSL cannot hash a key");
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
 std::vector<Certificate> certificates_in(std::string_view pem, std::string_view name) {
   const Bio text(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
   std::vector<Certificate> found;

@@ -28,6 +28,9 @@ CertifiedKey issue(const CertifiedKey& authority, const std::string& host);
 
 std::string to_pem(const Certificate& certificate);
 
+// The same for each certificate of one key, whenever it was signed.
+std::string key_digest(const Certificate& certificate);
+
 // Throws InputError, which calls the text `name`, unless it holds at least one.
 std::vector<Certificate> certificates_in(std::string_view pem, std::string_view name);
 

@@ -1,4 +1,5 @@
 """Three disks that went back in time do not serve while a worker or a client has seen more."""
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -170,12 +171,21 @@ def test_a_move_is_not_held_up_by_a_start_that_saved_nothing_nor_by_nonsense(sta
     assert cluster.jobs("status", job["job"])[0]["key"] == job["key"]
 
 
-def test_a_command_is_a_witness_though_its_cluster_file_has_moved(start_cluster, tmp_path):
+@pytest.mark.parametrize("how", ["as it was", "signed afresh", "to a path that it had before"])
+def test_a_command_is_a_witness_though_its_cluster_file_has_moved(start_cluster, tmp_path, how):
     cluster = start_cluster(0)
+    moved = tmp_path / "cluster.json"
+    # Each `up` signs the authority's certificate afresh.
+    shutil.copy(cluster.file, moved)
+    if how == "to a path that it had before":
+        assert cluster.run("status", "--cluster", moved, token=cluster.admin_token()).returncode == 0
     back_up_all(cluster, tmp_path)
     assert cluster.run("token", "ada", "--revoke").returncode == 0
     cluster.kill(*COORDINATORS)
     put_all_in(cluster, tmp_path)
     cluster.await_ready()
-    moved = shutil.copy(cluster.file, tmp_path)
+    if how != "signed afresh":
+        shutil.copy(cluster.file, moved)
+    is_same = json.loads(moved.read_text())["authority"] == json.loads(cluster.file.read_text())["authority"]
+    assert is_same == (how != "signed afresh")
     assert WENT_BACK in cluster.run("status", "--cluster", moved, token=cluster.admin_token()).stderr
