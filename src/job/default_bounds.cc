@@ -9,7 +9,11 @@
 #include "compiler/compile.h"
 #include "language/doorbells.h"
 #include "language/frontend.h"
+#include "language/held_clocks.h"
+#include "language/shared_calls.h"
 #include "language/tables/settings.h"
+#include "merge/buffered_posts.h"
+#include "merge/failing_ends.h"
 #include "merge/plan.h"
 #include "merge/usage.h"
 
@@ -75,12 +79,31 @@ ThreadSet filling_at_once(const Program& program, uint32_t pool) {
   return threads;
 }
 
-// The ends that pass the test, and whose `recv` gives its receive back at once.
+// The threads whose store buffer can hold back something that another can miss: a call, a signal or a post. A
+// late receive is a store, so there it matters though no notice misses it. Beside a fair goal it is enough
+// that a buffered post keeps another thread's posts waiting.
+ThreadSet hiding_behind_stores(const Program& program, const Usage& usage) {
+  const std::vector<bool> can_fail = find_failing_ends(program, usage);
+  ThreadSet threads;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const auto is_contested = [&](const EndUsage& end) {
+      return end.posters().contains(id) && has_other(end.posters(), id);
+    };
+    const Thread& thread = program.threads[id];
+    if (thread.buffers_signals || language::shares_calls(program, thread) ||
+        posts_tell(program, usage, can_fail, id) ||
+        (needs_cycle_search(program) && std::ranges::any_of(usage.ends, is_contested)))
+      threads.insert(id);
+  }
+  return threads;
+}
+
+// The ends that pass the test with their thread, and whose `recv` gives its receive back at once.
 Bounds late_recvs_where(const Program& searched, const auto& matters) {
   Bounds needed;
-  for (const Thread& thread : searched.threads) {
-    for (const BufferedCall& call : thread.prompt_receives) {
-      if (matters(call.end))
+  for (uint32_t thread = 0; thread < searched.threads.size(); ++thread) {
+    for (const BufferedCall& call : searched.threads[thread].prompt_receives) {
+      if (matters(thread, call.end))
         needed.emplace(bound_of(kLateReceivesOfPair, searched.queue_pair_of(call.end)), 1);
     }
   }
@@ -90,7 +113,11 @@ Bounds late_recvs_where(const Program& searched, const auto& matters) {
 // The pools whose receives take effect at once, and for which `matters` says that this may hide a run.
 Bounds late_receives_where(const Program& searched, const std::vector<bool>& reached, const auto& matters) {
   const Usage usage = find_usage(searched);
-  Bounds needed;
+  const ThreadSet hiding = hiding_behind_stores(searched, usage);
+  // Only where a notice can be refused does a `recv` begin with a store.
+  Bounds needed = late_recvs_where(searched, [&](uint32_t thread, EndId end) {
+    return hiding.contains(thread) && searched.queue_pair_of(end).rnr_fails;
+  });
   for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
     const QueuePair& pair = searched.queue_pair_of(end);
     const bool can_miss = searched.cpu == Cpu::kArm
@@ -98,7 +125,7 @@ Bounds late_receives_where(const Program& searched, const std::vector<bool>& rea
                               : reached[searched.points.full(end / 2, Points::kEmptyPool)];
     // A reset empties a pool, and waits only for its own thread's receives.
     const auto can_matter = [&](uint32_t thread) {
-      return can_miss || late_receives_stay_unseen(searched, end) ||
+      return can_miss || hiding.contains(thread) || late_receives_stay_unseen(searched, end) ||
              has_other(usage.ends[end].resetters(), thread) || matters(searched.pools[searched.pool_of(end)]);
     };
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
@@ -227,13 +254,13 @@ Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& 
 }
 
 Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached) {
-  return late_recvs_where(searched, [&](EndId end) -> bool {
+  return late_recvs_where(searched, [&](uint32_t /*thread*/, EndId end) -> bool {
     return reached.at(searched.points.full(end / 2, Points::kNoticeQueue));
   });
 }
 
 Bounds all_late_recvs(const Program& searched) {
-  return late_recvs_where(searched, [](EndId) { return true; });
+  return late_recvs_where(searched, [](uint32_t /*thread*/, EndId /*end*/) { return true; });
 }
 
 Bounds all_late_receives(const Program& searched) {

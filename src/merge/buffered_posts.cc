@@ -148,24 +148,14 @@ bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, P
 
 std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t id, bool keep_all_kinds) {
   const Thread& thread = plan.program.threads[id];
-  // A post can tell when the stores before it have reached memory: by its completion on an end in error, by
-  // having none on a silent one, by outliving another thread's reset, or by ending `drained`.
-  const bool posts_tell = std::ranges::any_of(std::views::iota(0U, plan.program.ends()), [&](EndId end) {
-    const EndUsage& usage = plan.usage.ends[end];
-    return plan.can_fail[end] && usage.posters().contains(id) &&
-           (plan.program.completion_queue_of(end) != kNone || has_other(usage.resetters(), id) ||
-            can_fall_silent(plan.program, end) ||
-            (fails_alone(plan.program, end) &&
-             !usage.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
-            !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
-  });
-  const bool calls_tell = buffered_calls_tell(plan.program, id) || plan.usage.shows_contests;
+  const bool all_are_seen = buffered_calls_tell(plan.program, id) || plan.usage.shows_contests ||
+                            posts_tell(plan.program, plan.usage, plan.can_fail, id);
   std::vector<bool> after_seen_store(thread.code.size());
   std::vector<bool> before_telling_step(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    after_seen_store[pc] = buffers_store(plan.program, at.code) &&
-                           (calls_tell || posts_tell || sharing.conflicts(at.word, 1, id, true));
+    after_seen_store[pc] =
+        buffers_store(plan.program, at.code) && (all_are_seen || sharing.conflicts(at.word, 1, id, true));
     before_telling_step[pc] = keep_all_kinds || !can_be_put_off(plan, sharing, id, pc);
   }
   spread(thread, true, of(Condition::kStoresCommitted), after_seen_store);
@@ -200,6 +190,20 @@ bool buffered_calls_tell(const Program& program, uint32_t thread) {
   if (program.threads[thread].buffers_signals) return true;
   return std::ranges::any_of(program.threads[thread].buffered_calls, [&](const BufferedCall& call) {
     return call.is_shared || program.queue_pair_of(call.end).rnr_fails;
+  });
+}
+
+// By a post's completion on an end in error, by its having none on a silent one, by its outliving another
+// thread's reset, or by its ending `drained`.
+bool posts_tell(const Program& program, const Usage& usage, const std::vector<bool>& can_fail,
+                uint32_t thread) {
+  return std::ranges::any_of(std::views::iota(0U, program.ends()), [&](EndId end) {
+    const EndUsage& used = usage.ends[end];
+    return can_fail[end] && used.posters().contains(thread) &&
+           (program.completion_queue_of(end) != kNone || has_other(used.resetters(), thread) ||
+            can_fall_silent(program, end) ||
+            (fails_alone(program, end) && !used.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
+            !used.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
   });
 }
 

@@ -14,6 +14,7 @@
 namespace ringcheck {
 
 struct Plan;
+struct Usage;
 
 // For each thread. Of the plan, it reads `usage`, `can_fail` and `directions`.
 std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_kinds);
@@ -22,5 +23,8 @@ std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_ki
 bool buffered_posts_only_enable(const Plan& plan, uint32_t thread);
 // Whether others can tell when its stores reach memory, by a call behind them that they need not wait for.
 bool buffered_calls_tell(const Program& program, uint32_t thread);
+// Likewise by a post. `can_fail` is by end.
+bool posts_tell(const Program& program, const Usage& usage, const std::vector<bool>& can_fail,
+                uint32_t thread);
 
 }  // namespace ringcheck

@@ -250,6 +250,12 @@ process twice on a { for (i in 0..1) { var seen[9]: bool; x = 1; assert(i == 0 |
   EXPECT_THAT(prove_text(text).why, HasSubstr("declared after its thread's start"));
 }
 
+TEST(Induction, RefusesACallThatOnlyALateReceiveHides) {
+  const std::string file = in_source("tests/litmus/late-receive-hides-a-poll.ring");
+  EXPECT_THAT(prove(build_program(load_variant(file, {})), {.heeds_random_runs = false}).why,
+              HasSubstr("a call that another thread sees only behind stores"));
+}
+
 TEST(Induction, ProvesThatEachGoalOfAnEndlessRingStaysWithinReach) {
   const std::string text = R"(
 param CREDIT = 1; param LIMIT = 127; param SPINS = 0;

@@ -1,4 +1,5 @@
-// A job leaves out its round without late receives where late_receives_lose_no_run() says that it may.
+// A job leaves out its round without late receives where late_receives_lose_no_run() says that it may, and
+// the round with them where needs_of() does not ask for it.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -67,6 +68,30 @@ TEST(LateReceives, LoseNoRunWhereAJobTakesThemAtOnce) {
     judged += compare_with_late_receives(variant) ? 1 : 0;
   }
   EXPECT_GT(judged, 40);
+}
+
+TEST(LateReceives, AddNoRunWhereAJobDoesWithout) {
+  uint64_t spared = 0;
+  uint64_t needed = 0;
+  for (uint64_t seed = 0; seed < 160 && !HasFailure(); ++seed) {
+    const Variant variant = seed % 4 == 0 ? random_receive_posts(seed) : random_call_behind_a_receive(seed);
+    SCOPED_TRACE(variant.files[0].text);
+    const Program prompt = build_program(variant);
+    const Program late = with_bounds(prompt, all_late_receives(prompt));
+    const uint32_t declared = build_program({variant.files, {{"fabric.cpu", "sc"}}}).words;
+    const SightRecorder first(prompt, declared);
+    const SightRecorder second(late, declared);
+    const ReferenceOptions all_runs{.max_states = 10'000, .all_kinds = true};
+    const ReferenceResult without = check_reference(first, all_runs);
+    if (!without.reason.empty() || !check_reference(second, all_runs).reason.empty()) continue;
+    const bool adds_runs = !std::ranges::includes(first.sights(), second.sights());
+    const bool is_asked_for = needs_of(prompt, prompt, without.coverage).wants_room();
+    EXPECT_TRUE(is_asked_for || !adds_runs);
+    spared += is_asked_for ? 0 : 1;
+    needed += adds_runs ? 1 : 0;
+  }
+  EXPECT_GT(spared, 15);
+  EXPECT_GT(needed, 15);
 }
 
 }  // namespace

@@ -107,6 +107,49 @@ Variant random_receive_posts(uint64_t seed) {
   return {{{"random.ring", text}}, {}};
 }
 
+Variant random_call_behind_a_receive(uint64_t seed) {
+  Dice dice(seed);
+  const bool has_pool = dice.chance(65);
+  struct Call {
+    std::string before, call, look;
+  };
+  const Call aimed = dice.one_of<Call>({
+      {"await (has_notice(p));", "recv(p);", "r = has_notice(p);"},
+      {"flush(p); await (has_completion(p));", "poll(p);", "r = has_completion(p);"},
+      {"", "flush(p);", "r = has_room(p);"},
+      {"", "flush(p);", "reset(p); await (first != 0); r = has_completion(p);"},
+      {"close(p);", "flush(p); if (!has_completion(p)) { first = 3; }", ""},
+      {"close(p);", "flush(p);", "r = has_completion(p);"},
+      {"start(lease);", "stop(lease);", "start(grace); await (expired(grace)); r = 1;"},
+      {"", "start(lease);", "start(grace); await (expired(grace)); r = 1;"},
+      {"", "arm(p, notices);", "await (has_notice(p)); r = has_event(p, notices);"},
+  });
+  const std::string stray_look = dice.one_of(
+      {"", "flush(p);", "flush(p); r = poll(p);", "close(p);", "r = failed(p);", "close(p); r = drained(p);",
+       "close(p); settle(p);", "r = x;", "await (quiet()); r = 1;", "r = has_notice(q);"});
+  const std::string text = fill(
+      "fabric { reuse = fresh; $1 }\n"
+      "host a { mem x: mod 4; mem y: mod 4; mem first: 0..3; mem second: 0..9; }\n"
+      "host b { mem seen: 0..4; }\n"
+      "timer lease on a;\ntimer grace on a outlasts lease;\n"
+      "$2\nqp p: a <-> b { notices = 2; $3 }\n"
+      "service caller on a { $4 if (y == 0) { first = 1; } else { first = 2; } }\n"
+      "service watcher on a { var r: 0..4; y = 1; mfence; $5 second = r + 5; }\n"
+      "service peer on b { $6 }\nprocess idle on b { }\n",
+      {dice.one_of({"", "", "", "loss = 1;", "nic_failures = 1;"}),
+       has_pool ? "receives pool on a: 2 = 1;\nqp q: a <-> b { receives = pool; reliable = true; }"
+                : "qp q: a <-> b { notices = 2; rnr = fail; reliable = true; }",
+       dice.one_of(
+           {"depth = 1;", "depth = 1;", "depth = 2;", "depth = 1; frees = ack;", "depth = 1; rnr = fail;"}),
+       fill("$1 $2 $3 $4", {aimed.before, has_pool ? "post_recv(pool);" : "recv(q);",
+                            dice.one_of({"", "", "", "", "mfence;"}), aimed.call}),
+       dice.chance(65) ? aimed.look : stray_look,
+       fill("$1 $2",
+            {dice.maybe(has_pool ? 30 : 100, "send(q, 0);"),
+             dice.maybe(aimed.look.find("notice") == std::string::npos ? 10 : 100, "send(p, 0);")})});
+  return {{{"random.ring", text}}, {}};
+}
+
 Variant random_buffered_calls(uint64_t seed) {
   Dice dice(seed);
   if (seed % 16 == 7)

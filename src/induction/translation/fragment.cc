@@ -5,6 +5,7 @@
 #include "induction/logic/unproved.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
+#include "language/shared_calls.h"
 #include "language/tables/steps.h"
 
 namespace ringcheck::induction {
@@ -82,14 +83,17 @@ void admit(const Program& program, const Thread& thread) {
                stores_privately, buffers_signals, revoke_bit, exemption, may_abort, buffered_calls,
                prompt_receives] = thread;
   modelled(is_service, variables);
-  unbounded(prompt_receives);
   immaterial(name, host, dates, answer_dates, loops, stores_privately, buffers_signals, revoke_bit,
              may_abort);
   refuse_if(exemption != kNone, "`exempt`");
   refuse_if(recovers, "crashes");
   refuse_if(is_clock, "timers");
-  // Any other only gives a receive back late.
-  refuse_if(std::ranges::any_of(buffered_calls, &BufferedCall::is_shared),
+  // Any other only gives a receive back late. The store can be that of a late receive, which this program
+  // lacks.
+  const bool gives_receives =
+      !prompt_receives.empty() || std::ranges::count(code, Code::kPostRecv, &Instruction::code) != 0;
+  refuse_if(std::ranges::any_of(buffered_calls, &BufferedCall::is_shared) ||
+                (program.cpu != Cpu::kSc && gives_receives && language::shares_calls(program, thread)),
             "a call that another thread sees only behind stores");
   for (const Instruction& at : code) admit(program, at);
 }

@@ -113,7 +113,8 @@ class Confirmation {
   }
 
   bool has_runs() {
-    const Program fixed = with_fixed_length(job_).value();
+    const Program prompt = with_fixed_length(job_).value();
+    const Program fixed = with_bounds(prompt, all_late_receives(prompt));
     const Simulation made = simulate(*compile(fixed, {kHasty}),
                                      {.runs = kRunsToConfirm, .work = kWorkToConfirm, .shrinking_work = 0});
     confirmed_.induction.runs = made.runs.started;

@@ -6,9 +6,12 @@
 // receive can be missed. Take the first run that misses one, and cut each thread off before its oldest
 // buffered `post_recv`. Nobody has seen what the thread did after that: its stores and posts are behind in
 // the buffer, and on hardware so is all else that another could see. That leaves a run of the first round in
-// which the same notice finds the pool empty.
+// which the same notice finds the pool empty. Any other run is one of the first round once each receive is
+// committed at once, since the adapter may dawdle over the posts that were behind it.
 //
 // The argument fails, and the second round follows anyway:
+// - Where a call, a signal or a post of that thread can be missed while it waits behind a store. The receive
+//   hides it, and the thread's later loads go ahead.
 // - Under `cpu = arm`, for every pool that a notice could miss, since a later store can pass the receive.
 // - Where an adapter can see EFA's doorbell by reading memory, or by another thread's call. A late receive
 //   can ring after that, and be outrun once it has left the buffer.
@@ -25,7 +28,8 @@
 // Under `tso`, the receive that a `recv` gives back is not late at first either, unless threads share the
 // end, or its doorbell can be seen in that way or by an earlier post that still waits behind a store. The
 // same cut shows that this changes nothing until a notice finds no receive. So the second round starts as
-// soon as one has, and in place of any violation whose trace does not replay with such receives late.
+// soon as one has, where its store can hide something as above, and in place of any violation whose trace
+// does not replay with such receives late.
 #include <algorithm>
 
 #include "base/error.h"

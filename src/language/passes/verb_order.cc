@@ -10,6 +10,7 @@
 #include "language/guards.h"
 #include "language/passes/appender.h"
 #include "language/passes/passes.h"
+#include "language/shared_calls.h"
 
 namespace ringcheck::language {
 namespace {
@@ -179,6 +180,14 @@ std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thre
 }
 
 }  // namespace
+
+bool shares_calls(const Program& program, const Thread& thread) {
+  return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+    return is_on_end(at.code) && std::ranges::any_of(at.pick.ids, [&](EndId end) {
+             return shows_to_threads(program, thread, at.code, end);
+           });
+  });
+}
 
 void keep_closes_behind_receives(Program& program) {
   for (Thread& thread : program.threads) {
