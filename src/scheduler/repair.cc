@@ -130,6 +130,11 @@ MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusa
   return *std::ranges::max_element(job.members, {}, rank);
 }
 
+void keep_latest(std::deque<PastRecovery>& latest, PastRecovery past) {
+  latest.push_front(std::move(past));
+  if (latest.size() > kRecoveriesKept) latest.pop_back();
+}
+
 }  // namespace
 
 // A group that waits loses only the wait, while one that goes on without the member loses the work since its
@@ -142,10 +147,15 @@ int64_t patience_ms(const State& state, const JobEntry& job) {
   return job.is_large() && longer_ms > usual_ms ? longer_ms : 0;
 }
 
+void note_failed_check(State& state, const JobEntry& job, const WorkerEntry& leader) {
+  state.host.log(
+      fmt::format("job {} failed a check of its own, as the log of {} tells", job.id(), leader.name));
+  keep_latest(state.failed_checks, {{job.id(), leader.name, "a failed check"}, state.now_ms});
+}
+
 void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause) {
   state.host.log(fmt::format("job {} lost {}: {}", job.id(), worker.name, cause));
-  state.recoveries.push_front({{job.id(), worker.name, cause}, state.now_ms});
-  if (state.recoveries.size() > kRecoveriesKept) state.recoveries.pop_back();
+  keep_latest(state.recoveries, {{job.id(), worker.name, cause}, state.now_ms});
   ++state.recoveries_total;
   refund_lost_work(job);
   if (job.change != GroupChange::kLoss) {

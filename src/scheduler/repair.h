@@ -18,6 +18,8 @@ int64_t patience_ms(const State& state, const JobEntry& job);
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause);
 // The job's search goes back to a checkpoint, without this member.
 void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause);
+// The search repairs that by itself, but no fault should cause one.
+void note_failed_check(State& state, const JobEntry& job, const WorkerEntry& leader);
 // A process that was taken for dead is alive.
 void refund_loss(State& state, WorkerId worker);
 

@@ -91,6 +91,8 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
   state.urgent |= task.outgrown && !member.report.outgrown;
   charge_time(state, job, member.report, task);
   note_activities(job.note, member.report.activities, task.activities);
+  if (task.leader && task.status.failed_checks > member.report.status.failed_checks)
+    note_failed_check(state, job, *member.worker);
   member.report = task;
   if (task.failure) return take_failure(state, job, *member.worker, task);
   if (!task.leader || member.id != job.leader || !task.compiled) return;

@@ -391,6 +391,7 @@ struct State {
   std::map<std::string, uint64_t, std::less<>> admissions;
   std::deque<PastRecovery> recoveries;
   uint64_t recoveries_total = 0;
+  std::deque<PastRecovery> failed_checks;
   std::deque<PastLoss> losses;  // The processes that were lately lost and have not come back, oldest first.
   std::deque<int64_t> small_ends_ms;  // When the last few jobs ended that never were large.
   Headcount headcount;                // These two are for deadlines.h.

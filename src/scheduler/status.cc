@@ -55,6 +55,7 @@ void to_json(nlohmann::json& json, const FleetStatus& status) {
           {"workers", status.workers},
           {"recoveries", status.recoveries},
           {"recoveries_total", status.recoveries_total},
+          {"failed_checks", status.failed_checks},
           {"workers_wanted", status.workers_wanted}};
 }
 

@@ -62,9 +62,10 @@ struct Recovery {
 struct FleetStatus {
   std::vector<JobStatus> jobs;  // Those without a result, by ascending id.
   std::vector<WorkerStatus> workers;
-  std::vector<Recovery> recoveries;  // The latest 100, newest first.
-  uint64_t recoveries_total = 0;     // Under this scheduler.
-  uint64_t workers_wanted = 0;       // How many these jobs could keep busy now.
+  std::vector<Recovery> recoveries;     // The latest 100, newest first.
+  uint64_t recoveries_total = 0;        // Under this scheduler.
+  std::vector<Recovery> failed_checks;  // Likewise the latest 100, each with the leader that told of it.
+  uint64_t workers_wanted = 0;          // How many these jobs could keep busy now.
 };
 
 // Objects whose keys are the names above. A job's id is a string, a level is [depth, width], and a range is

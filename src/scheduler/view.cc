@@ -147,6 +147,15 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
   return status;
 }
 
+std::vector<Recovery> with_ages(const State& state, const std::deque<PastRecovery>& latest) {
+  std::vector<Recovery> aged;
+  for (const PastRecovery& past : latest) {
+    aged.push_back(past.recovery);
+    aged.back().age_s = in_seconds(state.now_ms - past.at_ms);
+  }
+  return aged;
+}
+
 }  // namespace
 
 JobStatus view_job(const State& state, const JobEntry& job) {
@@ -197,10 +206,8 @@ FleetStatus view_fleet(const State& state) {
                               .state = "revoked",
                               .silent_s = in_seconds(state.now_ms - heard_ms)});
   }
-  for (const PastRecovery& past : state.recoveries) {
-    status.recoveries.push_back(past.recovery);
-    status.recoveries.back().age_s = in_seconds(state.now_ms - past.at_ms);
-  }
+  status.recoveries = with_ages(state, state.recoveries);
+  status.failed_checks = with_ages(state, state.failed_checks);
   return status;
 }
 

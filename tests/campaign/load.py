@@ -193,7 +193,7 @@ class Load:
 
     def watch(self):
         """Records the scheduler's view whenever it changes: for the figures, and to aim faults."""
-        index, last = 0, None
+        index, last, failed_before = 0, None, []
         while not self.ended.wait(WATCH_PERIOD_S):
             sent, listing = now(), self.cluster.get(index, "/jobs?state=unfinished")
             fleet = listing and self.cluster.get(index, "/workers")
@@ -208,7 +208,11 @@ class Load:
             if view != last:
                 losses = [loss for loss in fleet["recoveries"] if loss["age_s"] < 5]
                 self.history.add("view", sent=sent, **view, losses=losses)
-            last = view
+            failed = [(check["job"], check["worker"]) for check in fleet.get("failed_checks", ())]
+            if failed != failed_before:
+                for job, worker in failed:
+                    self.history.add("failed_check", job=job, worker=worker)
+            last, failed_before = view, failed
 
     def finish(self):
         """Stops submitting, gives the jobs time to end, and reads everything back from each coordinator."""

@@ -501,6 +501,16 @@ def nodes_stay_sound(evidence, answers):
         yield f"{record['node']} at {record['time']:.3f}: {record['message']}"
 
 
+def only_flipped_bits_fail_checks(evidence, answers):
+    """A search that fails its audit starts afresh, so its answer hides a recovery that dropped states."""
+    flips = [fault for fault in evidence.records["fault"] if fault.get("kind", "").startswith("bit-flipped")]
+    for check in evidence.records["failed_check"]:
+        holders = {name for view in evidence.records["view"] if view["time"] <= check["time"]
+                   for name, jobs in view["busy"].items() if check["job"] in jobs}
+        if not any(flip["time"] <= check["time"] and holders & set(flip["nodes"]) for flip in flips):
+            yield f"job {check['job']} failed a check of its own, as the log of {check['worker']} tells"
+
+
 CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_ends, no_job_without_majority,
           refused_is_not_saved, all_or_none_are_saved, one_key_one_job, ids_are_never_used_again, ids_rise,
           results_never_change, no_stale_answer, results_are_exact, caveats_are_exact,
@@ -511,7 +521,7 @@ CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_en
           nodes_stay_sound, early_traces_are_never_lost, calm_costs_no_search, short_absences_cost_no_search,
           jobs_get_on_under_faults, ladders_are_climbed_in_order, only_revocations_void_results,
           revoked_workers_prove_nothing, deadlines_are_kept, outgrowing_proofs_keep_their_work,
-          results_name_their_workers)
+          results_name_their_workers, only_flipped_bits_fail_checks)
 
 
 def breaches(evidence, answers):

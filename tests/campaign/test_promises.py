@@ -196,6 +196,15 @@ def shared_by_two(*names):
     return both(*views, change_result("1", searched_by=[{"name": name} for name in names]))
 
 
+def failed_check(kind, node, struck_at=140):
+    """Job 2 is on worker-0 at 150, and fails a check at 160."""
+    def doctor(history):
+        history["flip"] = {"type": "fault", "time": struck_at, "number": 3, "kind": kind, "nodes": [node]}
+        history["mended"] = {"type": "repair", "time": struck_at + 1, "fault": 3}
+        history["audit"] = {"type": "failed_check", "time": 160, "job": "2", "worker": "w"}
+    return doctor
+
+
 UNREACHED = {"verdict": "incomplete", "cause": "not_reached", "states": 0}
 
 DOCTORINGS = [
@@ -293,6 +302,9 @@ DOCTORINGS = [
     (ladder("23"), "ladders_are_climbed_in_order"),
     (both(ladder("12"), change_result("2", finished_at=94)), "ladders_are_climbed_in_order"),
     (add("trouble", node="worker-0", message=""), "nodes_stay_sound"),
+    (failed_check("kill: member", "worker-0"), "only_flipped_bits_fail_checks"),
+    (failed_check("bit-flipped overflow: worker", "worker-1"), "only_flipped_bits_fail_checks"),
+    (failed_check("bit-flipped overflow: worker", "worker-0", 170), "only_flipped_bits_fail_checks"),
     (proof_falls(), "calm_costs_no_search"),
     (both(proof_falls(0), add("assignment", job="3", at=31.5)), "calm_costs_no_search"),
     (both(proof_falls(), change("view 31", time=21), add("assignment", job="3", at=31.5)),
@@ -319,6 +331,7 @@ DOCTORINGS = [
 
 
 @pytest.mark.parametrize("doctor", [
+    failed_check("bit-flipped overflow: worker", "worker-0"),
     revoke_a_prover, out_of_time("max_time", max_time=30), out_of_time("finish_by", finish_by=95),
     shared_by_two("v", "w"), both(proof_falls(), add("take_up", job="3", at=32.5, states=5)),
     both(proof_falls(), add("assignment", job="3", at=31.5)), change("stop", sent=294, notice_s=25)])

@@ -52,6 +52,7 @@ def test_a_proof_by_cells_outlives_a_worker(three_workers, calm):
     assert answer_of(result) == answer_of(calm)
     assert (result["depth"], result["levels"]) == (None, [])
     assert result["recoveries"] >= 1
+    assert cluster.call(0, "/workers")["failed_checks"] == []
 
 
 def test_a_proof_goes_on_from_its_checkpoint_after_every_worker_is_killed(start_cluster, calm, tmp_path):

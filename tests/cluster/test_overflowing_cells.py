@@ -15,5 +15,6 @@ def test_it_goes_on_by_cells_and_outlives_a_worker(start_cluster):
     [result] = cluster.jobs("wait", job)
     assert [result[key] for key in ANSWER] == [checked[key] for key in ANSWER]
     assert result["recoveries"] >= 1
+    assert cluster.call(0, "/workers")["failed_checks"] == []
     logs = "".join(log.read_text() for log in cluster.dir.glob("**/*.log"))
     assert " states by cells, " in logs and " by levels" not in logs

@@ -727,6 +727,20 @@ TEST_F(Blame, AMemberThatMetAFailedCheckSharesTheLeadersCharge) {
   for (const LinkId link : {1, 2, 3, 4, 5}) EXPECT_EQ(worker(link).state, link <= 2 ? "idle" : "busy");
 }
 
+TEST_F(Blame, EachFailedCheckThatASearchRepairsIsListedOnce) {
+  add_workers({4, 4});
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
+  run_for(300);
+  EXPECT_TRUE(scheduler->status().failed_checks.empty());
+  for (const uint32_t count : {1, 2}) {
+    for (const LinkId link : {1, 2}) reports[link].tasks.at(0).status.failed_checks = count;
+    run_for(500);
+    const std::vector<Recovery> listed = scheduler->status().failed_checks;
+    ASSERT_EQ(listed.size(), count);
+    EXPECT_EQ(listed.front().job, job);
+  }
+}
+
 TEST(FailingDisk, AJobOfFixedSizeLeavesItOrElseWaitsForIt) {
   for (const size_t workers : {4, 3}) {
     ModelFleet fleet(workers);
