@@ -1,4 +1,7 @@
-"""A short absence costs no search, though a job in a calm fleet has no checkpoint."""
+"""A short absence costs no search, though a job in a calm fleet has no checkpoint.
+
+The pause is within a second of the scheduler's patience, so scripts/test runs this alone.
+"""
 import signal
 import time
 

@@ -2,21 +2,17 @@
 
 DAMAGE_ROUNDS and DAMAGE_SEED make the random test longer, or different.
 """
-import base64
-import contextlib
-import http.client
-import json
 import os
 import random
 import re
 import shutil
 import signal
-import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from etcd_member import await_writes, etcd_of
 from local_cluster import COORDINATORS, eventually, litmus_job
 
 PAGE_BYTES = 4096
@@ -145,7 +141,7 @@ def test_a_damaged_member_and_a_sound_one_give_no_wrong_answer_without_the_third
     cluster = shared.cluster
     cluster.kill(0)
     shared.add_history("submission", 2)
-    time.sleep(0.3)
+    await_writes(cluster, 1)
     cluster.stop(1)
     flip(database(cluster, 1), *AIMS["the newest key"](database(cluster, 1).read_bytes()))
     cluster.start_coordinator(1)
@@ -195,31 +191,6 @@ def checks_of(cluster, index):
     return log_of(cluster, index).count("the new database is checked")
 
 
-@contextlib.contextmanager
-def etcd_of(cluster, index):
-    """Gives a function that posts a request about one key, which has no value, to that member."""
-    sockets = os.open(cluster.dir / f"coordinator-{index}" / "sockets", os.O_RDONLY)
-    link = http.client.HTTPConnection("localhost")
-    link.sock = socket.socket(socket.AF_UNIX)
-    link.sock.connect(f"/proc/self/fd/{sockets}/client:0")
-    os.close(sockets)
-
-    def post(route):
-        link.request("POST", f"/v3/{route}", json.dumps({"key": base64.b64encode(b"-").decode()}))
-        response = link.getresponse()
-        response.read()
-        return response.status
-
-    with contextlib.closing(link):
-        yield post
-
-
-def await_writes(cluster, index):
-    """Until that member has applied all that was saved, and its database holds it."""
-    with etcd_of(cluster, index) as post:
-        eventually(lambda: post("kv/range") == post("maintenance/hash") == 200)
-
-
 def test_a_damaged_entry_that_all_have_read_is_found_and_repaired(start_cluster):
     witness = Witness(start_cluster(0, port_offset=20))
     for _ in range(3):
@@ -253,7 +224,7 @@ def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarte
         witness.add_history(last, away)
     eventually(lambda: any((cluster.dir / f"coordinator-{away}" / "etcd.kept").iterdir()))
     checks = checks_of(cluster, away)
-    time.sleep(0.3)
+    await_writes(cluster, away)
     if restarted:
         cluster.kill(away)
     else:

@@ -9,6 +9,7 @@ import struct
 import time
 
 import pytest
+from etcd_member import await_writes
 from local_cluster import COORDINATORS, eventually, is_alive, litmus_job
 from ports import first_port_of
 
@@ -344,7 +345,7 @@ def test_values_that_went_bad_in_the_database_are_repaired(cluster, prefix):
     eventually(lambda: cluster.api(1, routes[0])[1]["state"] == "finished")
     before = [cluster.api(1, route) for route in routes]
     database = data(cluster, 1) / "member" / "snap" / "db"
-    time.sleep(0.5)  # etcd writes its database every 0.1 s.
+    await_writes(cluster, 1)
     cluster.kill(1)
     content = database.read_bytes()
     frames = list(re.finditer(re.escape(prefix) + rb"[0-9a-f/]+.{1,24}?\x28\xb5\x2f\xfd", content, re.DOTALL))

@@ -5,10 +5,10 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from etcd_member import await_writes
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_gate import assert_everyone_has, copy_while_running, obey, refusal, renew_token, save_job
@@ -88,8 +88,8 @@ def test_a_backup_whose_log_is_cut_short_is_not_restored(cluster, has_database):
     """It has no mark, as when the copying broke off."""
     save_job(cluster, 1, 0, 2)
     data = folder(cluster, 1) / "etcd"
-    eventually(lambda: b"blob/" in (data / "member" / "snap" / "db").read_bytes())
-    time.sleep(0.5)  # For the rest of that write.
+    await_writes(cluster, 1)
+    assert b"blob/" in (data / "member" / "snap" / "db").read_bytes()
     cluster.down()
     put_in(cluster, 0)
     put_in(cluster, 2)

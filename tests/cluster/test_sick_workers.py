@@ -76,6 +76,16 @@ def start_worker(cluster, name, *flags, **options):
     eventually(lambda: workers(cluster).get(name, {}).get("state") in ("idle", "busy"))
 
 
+def start_frail_worker(cluster, folder):
+    """Once it has begun a search, none of its children can start.
+
+    A process of its own sees to that, since the search would not wait for a test that is held up.
+    """
+    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(folder)})
+    script = 'grep -q begins <(tail -n +1 --pid $$ -f "$0") && : >"$1"'
+    cluster.spawn(["bash", "-c", script, cluster.dir / "logs" / "frail.log", folder / "libc.so.6"])
+
+
 def ignore_sigchld():
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 
@@ -92,11 +102,9 @@ def test_a_worker_that_loses_its_children_ends_no_job(start_cluster):
 
 def test_a_violation_outlasts_a_worker_that_cannot_replay_it(start_cluster, tmp_path):
     cluster = start_cluster(0)
-    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    start_frail_worker(cluster, tmp_path)
     (tmp_path / "late.ring").write_text(LATE_BUG)
     [job] = cluster.jobs("submit", tmp_path / "late.ring", "--exhaustive")
-    eventually(lambda: "begins" in (cluster.dir / "logs" / "frail.log").read_text())
-    (tmp_path / "libc.so.6").write_text("")  # From now on, none of its children can start.
     eventually(lambda: workers(cluster)["frail"]["state"] == "sick", 300)
     assert "ended with status 127" in workers(cluster)["frail"]["reason"]
     assert "frail is sick: compiling" in cluster.run("status").stderr
@@ -109,11 +117,9 @@ def test_a_violation_outlasts_a_worker_that_cannot_replay_it(start_cluster, tmp_
 
 def test_a_violation_outlasts_a_worker_that_falls_sick_between_two_searches(start_cluster, tmp_path):
     cluster = start_cluster(0)
-    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    start_frail_worker(cluster, tmp_path)
     (tmp_path / "late.ring").write_text(TWO_SEARCHES)
     [job] = cluster.jobs("submit", tmp_path / "late.ring", "--exhaustive")
-    eventually(lambda: "begins" in (cluster.dir / "logs" / "frail.log").read_text())
-    (tmp_path / "libc.so.6").write_text("")
     eventually(lambda: workers(cluster)["frail"]["state"] == "sick", 300)
     assert cluster.call(0, f"/jobs/{job['job']}")["verdict"] is None
     start_worker(cluster, "sound", "--memory", "1G")
@@ -124,11 +130,9 @@ def test_a_violation_outlasts_a_worker_that_falls_sick_between_two_searches(star
 
 def test_a_profile_outlasts_a_worker_that_cannot_take_it(start_cluster, tmp_path):
     cluster = start_cluster(0)
-    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    start_frail_worker(cluster, tmp_path)
     (tmp_path / "wide.ring").write_text(WIDE)
     [job] = cluster.jobs("submit", tmp_path / "wide.ring", "--exhaustive", "--max-states", "20000000")
-    eventually(lambda: "begins" in (cluster.dir / "logs" / "frail.log").read_text())
-    (tmp_path / "libc.so.6").write_text("")
     eventually(lambda: workers(cluster)["frail"]["state"] == "sick", 300)
     start_worker(cluster, "sound", "--memory", "1G")
     [result] = cluster.jobs("wait", job["job"])

@@ -85,7 +85,11 @@ class Store : public testing::Test {
       replicas_.at(index).emplace(root_, index, Replicas::Links{[](int) { return true; }, call});
     for (const int index : {0, 1}) replicas_.at(index)->log.start();
     const auto deadline = Clock::now() + 60s;
-    while (!(replicas_[0]->log.ready() && replicas_[1]->log.ready()) && Clock::now() < deadline) {
+    while (!(replicas_[0]->log.ready() && replicas_[1]->log.ready())) {
+      if (Clock::now() > deadline) {
+        ADD_FAILURE() << "the job logs never became ready";
+        break;
+      }
       std::this_thread::sleep_for(10ms);
     }
   }
