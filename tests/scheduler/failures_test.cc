@@ -732,6 +732,7 @@ TEST_F(Blame, EachFailedCheckThatASearchRepairsIsListedOnce) {
   scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
   run_for(300);
   EXPECT_TRUE(scheduler->status().failed_checks.empty());
+  reports[2].tasks.at(0).leader = false;
   for (const uint32_t count : {1, 2}) {
     for (const LinkId link : {1, 2}) reports[link].tasks.at(0).status.failed_checks = count;
     run_for(500);
