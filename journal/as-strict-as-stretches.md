@@ -50,3 +50,18 @@ Both new tests fail without their check. In neither did the count come out wrong
 - A third pile for each peer made a crawling member slower to save, and its test failed. Empty piles are now skipped. It still missed by 1%, since its fast past faded only with states. Speeds now fade with time.
 - I first let the estimate of a backlog fade in that way too, and two tests of tight memory failed.
 - Storms of laggards seemed to stand still. Each that I traced was a crawling leader, which cells cannot leave out by themselves. The leader's own survey is no longer waited for once another has done that band.
+
+## A third reading, against 0.7.0
+
+A model that wrote neither the tests nor the engine compared them with the tests of stretches at 3889c301, line by line.
+
+| the test | ruling |
+|---|---|
+| Transitions after a loss | **As strict.** `expect_same_proof` is the same text, with exact transitions, and each test of `long_faults_test.cc` that had it still calls it. |
+| A step that lowers progress | **Stricter.** The same meddled step, now in a whole search, with three widths of bands. |
+| The judge's excuse for a young restart | **As strict for long proofs.** The words "its group has grown" are still excused everywhere. But in a night with no fault `see_line` fails any fall of the line, as it did, and with faults the old judge had no bound on lost work either. For short proofs, whose line says little, the excuse has no bound, as in 0.7.0. |
+| The late holder | **As strict.** `storm.cc`, with its head start of 8, is unchanged, and so are the seeds and the demand that each takes up a later checkpoint. Its tuning is that of the new engine. |
+| The stalled owner | **Stricter.** The old test is back word for word, and a second strikes at 23 moments. |
+| The lost domain | **The test is stricter, and the product weaker.** It keeps the bound of 10 values and also counts expanded states. But it runs with a test's tuning. With the default one, a lost domain costs about 20 s where it cost 2, and nothing tests a first lap. That is an open bug in the known issues. |
+
+One helper is looser than it was. `line_after_regrouping` read the line ten ticks after a loss, and now waits without a limit until the group searches, so six tests no longer bound the time of a restore.
