@@ -179,7 +179,8 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   search.progress = [&](const MemberStatus& status) {
     progress.show(
         status.states, std::max(status.closed_levels, 1U) - 1, status.finding,
-        plan.is_hunt() ? counted(status.runs, "random run") + " with no violation"
+        plan.is_hunt() ? (status.finding.empty() ? counted(status.runs, "random run") + " with no violation"
+                                                 : status.finding)
         : status.traced_steps > 0
             ? fmt::format("found a violation; {} of its trace so far", counted(status.traced_steps, "step"))
             : fmt::format("{}{}, {} MiB", name,
@@ -197,10 +198,10 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   progress.count(outcome, due.limits.traces);
   disk.explain(outcome);
   hunt.finish(outcome, cancel);
-  if (outcome.verdict == Verdict::kIncomplete && cancel) {
+  if ((outcome.verdict == Verdict::kIncomplete || outcome.cause == Cause::kStopped) && cancel) {
     outcome.cause = alarm.cause();
     outcome.reason = reason_of_alarm(outcome.cause, options);
-    outcome.violation = hunt.unreplayed();
+    if (!plan.is_hunt()) outcome.violation = hunt.unreplayed();
   }
   return step_after(plan, std::move(outcome), options, progress, alarm, children);
 }

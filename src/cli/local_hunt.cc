@@ -48,6 +48,7 @@ void LocalHunt::finish(SearchOutcome& outcome, const std::atomic<bool>& interrup
   stop_replay();
   while (hunt_ && !interrupted && !hunt_->finish(outcome)) {
   }
+  if (hunt_ && interrupted && !unreplayed_) unreplayed_ = hunt_->found();
   hunt_.reset();
 }
 

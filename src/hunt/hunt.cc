@@ -103,6 +103,13 @@ bool Hunt::work(uint64_t searched_states) {
   return true;
 }
 
+std::optional<FoundViolation> Hunt::found() const {
+  if (!shrinker_) return {};
+  FoundViolation found = shrinker_->violation();
+  found.is_of_runs = true;
+  return found;
+}
+
 // Each costs a replay and a write, so while it shrinks, only a gain of a fifth is news.
 std::optional<FoundViolation> Hunt::take_news() {
   if (!traces_ || !shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
@@ -136,8 +143,7 @@ bool Hunt::finish(SearchOutcome& outcome) {
   // Small steps can meet a hang sooner than pulled ones do.
   if (shrinker_ && (!outcome.violation || !traces_ || shrinker_->depth() < outcome.violation->depth)) {
     outcome.verdict = Verdict::kViolation;
-    outcome.violation = shrinker_->violation();
-    outcome.violation->is_of_runs = true;
+    outcome.violation = found();
   }
   return true;
 }

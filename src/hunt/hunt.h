@@ -25,6 +25,9 @@ class Hunt {
   // time. Gives true if it did.
   bool work(uint64_t searched_states);
 
+  // What it has met, however long its path still is. A job that is stopped replays that.
+  std::optional<FoundViolation> found() const;
+
   // A violation to show while the search goes on. Each is shorter than the last.
   std::optional<FoundViolation> take_news();
   // The machine failed the replay of the last, which is news again after a while.

@@ -233,7 +233,10 @@ bool Task::hunt() {
   if (!hunt_ || !leads) return false;
   if (std::optional<FoundViolation> news = showing_ ? std::nullopt : hunt_->take_news())
     show(*std::move(news));
-  return hunt_->work(status_.states);
+  const bool worked = hunt_->work(status_.states);
+  if (std::optional<FoundViolation> found = sighted_ ? std::nullopt : hunt_->found())
+    tell_unreplayed(std::move(found));
+  return worked;
 }
 
 void Task::tell_unreplayed(std::optional<FoundViolation> found) {
@@ -272,7 +275,7 @@ void Task::describe(SearchOutcome outcome) {
   own_time_.skip_to(host_.now_us());
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   if (outcome.cause != Cause::kUnsound) {
-    const bool traced = outcome.violation && limits().traces;
+    const bool traced = outcome.violation && (limits().traces || outcome.violation->is_of_runs);
     searched_ = {job_->id, identity_, outcome,
                  traced ? finding_text(outcome.violation->kind, outcome.violation->depth) : ""};
     tell_(*searched_);

@@ -75,6 +75,20 @@ TEST(RunsMember, TheOutcomeDependsOnNeitherTheGroupNorItsFaults) {
   }
 }
 
+TEST(RunsMember, AFindIsToldAndKeptWhileItIsShrunk) {
+  MemberConfig config = small_config();
+  config.limits.work_of_runs = 60'000'000;
+  TestGroup group(
+      compile(program_in("bench/failover-ring.ring", {{"SETTLE", "0"}, {"SLOTS", "8"}, {"MESSAGES", "31"}})),
+      config);
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return !group.leader().status().finding.empty(); }));
+  ASSERT_FALSE(group.leader().outcome());
+  const FoundViolation found = group.leader().partial_outcome("it was cancelled").violation.value();
+  EXPECT_GE(found.path.size(), group.finish().violation.value().path.size());
+}
+
 TEST(RunsMember, CheapRunsEndAHuntByTheirNumber) {
   MemberConfig config = small_config();
   config.limits.work_of_runs = 400'000'000;

@@ -50,6 +50,16 @@ TEST(Hunt, AFindWhoseReplayFailedIsNewsAgain) {
   EXPECT_TRUE(news());
 }
 
+TEST(Hunt, AFindIsAtHandBeforeItIsNews) {
+  TickingClock clock(0);
+  Hunt hunt(compile(late_write()), {}, clock);
+  EXPECT_FALSE(hunt.found());
+  for (SearchOutcome outcome{.cause = Cause::kStateLimit, .states = 1'000'000}; !hunt.found();)
+    ASSERT_FALSE(hunt.finish(outcome));
+  EXPECT_FALSE(hunt.take_news());
+  EXPECT_EQ(replayed(late_write(), hunt.found().value()).violation.kind, hunt.found().value().kind);
+}
+
 class Litmus : public testing::TestWithParam<Expectation> {};
 
 TEST_P(Litmus, RandomRunsFindItsViolation) {

@@ -1,5 +1,7 @@
 #include "hunt/group/runs_member.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -112,7 +114,8 @@ std::optional<Tally> RunsMember::advance() {
                                 simulator_->counts().started * work_of_a_seed_ / kRunsOfASeed),
                .runs = simulator_->counts().started,
                .coverage = std::move(made.coverage),
-               .fails = made.violation.has_value()};
+               .fails = made.violation.has_value(),
+               .kind = made.violation ? made.violation->kind : ViolationKind()};
 }
 
 void RunsMember::lead() {
@@ -120,10 +123,6 @@ void RunsMember::lead() {
   const bool is_shrunk = failing && found_ && found_->first == failing;
   if (seeds_.has_ended() || (is_shrunk && failing == seeds_.closed().end)) {
     outcome_ = outcome_so_far("the random runs have ended", Cause::kStopPoint);
-    if (seeds_.has_ended()) return;
-    outcome_->verdict = Verdict::kViolation;
-    outcome_->violation = found_.value().second;
-    outcome_->violation->is_of_runs = true;
   } else if (!seed_ || *seed_ < seeds_.closed().end || (failing && *seed_ > *failing)) {
     begin(failing && !is_shrunk ? failing : seeds_.deal(config_.self));
   }
@@ -152,6 +151,12 @@ bool RunsMember::work() {
   return true;
 }
 
+std::optional<ViolationKind> RunsMember::kind_met() const {
+  if (simulator_ && simulator_->is_shrinking()) return simulator_->kind();
+  const std::optional<uint64_t> failing = seeds_.lowest_failing();
+  return failing && !seeds_.has_ended() ? std::optional(seeds_.kind_of(*failing)) : std::nullopt;
+}
+
 // Members come and go without a stop, and a closed seed counts as a level.
 MemberStatus RunsMember::status() const {
   const Tally& closed = seeds_.closed();
@@ -171,6 +176,8 @@ MemberStatus RunsMember::status() const {
                                   status.ahead_s / kLeastSecondsOfAMember,
                                   static_cast<double>(closed.work) / kWorkOfASecond * kMembersOfASecond));
   status.released = assignment_.leaving;
+  if (const std::optional<ViolationKind> kind = kind_met())
+    status.finding = fmt::format("random runs found a violation ({})", name_of(*kind));
   if (leads()) {
     const std::string bytes = wire::encode(closed);
     status.walk.assign(bytes.begin(), bytes.end());
@@ -178,12 +185,26 @@ MemberStatus RunsMember::status() const {
   return status;
 }
 
+// A hunt that is cut short gives the find that it has in hand, however long its path still is.
 SearchOutcome RunsMember::outcome_so_far(std::string reason, Cause cause) const {
-  return {.cause = cause,
-          .reason = std::move(reason),
-          .coverage = seeds_.closed().coverage,
-          .runs = seeds_.closed().runs,
-          .workers = most_members_};
+  SearchOutcome outcome{.cause = cause,
+                        .reason = std::move(reason),
+                        .coverage = seeds_.closed().coverage,
+                        .runs = seeds_.closed().runs,
+                        .workers = most_members_};
+  if (seeds_.has_ended()) return outcome;
+  if (found_) {
+    outcome.violation = found_->second;
+  } else if (simulator_) {
+    outcome.violation = simulator_->so_far().outcome.violation;
+  }
+  if (outcome.violation) {
+    outcome.verdict = Verdict::kViolation;
+    outcome.violation->is_of_runs = true;
+  } else if (kind_met()) {
+    outcome.reason += "; " + status().finding;
+  }
+  return outcome;
 }
 
 }  // namespace ringcheck::hunt
