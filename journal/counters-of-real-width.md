@@ -30,3 +30,7 @@ Levels reach that wrap: the sample takes 524,276 states to depth 196,604, and 16
 A million messages behind 1,024 receives have about a billion states. The job now ends `safe for every MESSAGES` after 6,154 forms, in 2 s.
 
 The attempt is part of the plan, with a fiftieth of the estimated states. I first meant it for every job of ten laps or more. That would have replaced the counts of most long jobs of the night, and of the fault tests of stretches, in the last hour before a freeze. So it begins at 100,000 messages. Whether it pays below that is not measured.
+
+## 0.8.0: the guess was replaced
+
+Testers found five spellings that the rewriting missed, and a correct one that it accused (bugs 29 to 34). `wraps-without-guessing.md` has what replaced it.

@@ -32,16 +32,14 @@ void recall_too_large(JobVerdict& verdict, const Facts& facts) {
   outcome.cause = too_large.cause;
 }
 
-bool has_met_each_wrap(const JobVerdict& verdict) {
-  const Points& points = verdict.program->points;
-  const std::vector<bool> reached = verdict.reached();
-  bool has_met_one = false;
-  for (uint32_t mod = 0; mod < points.mods.size(); ++mod) {
-    if (!points.mods[mod].feels_wrap || !points.mods[mod].is_computed) continue;
-    if (!reached[points.wrapped(mod)]) return false;
-    has_met_one = true;
-  }
-  return has_met_one;
+void judge_wraps(JobVerdict& safe, const Wrap& wrap) {
+  check_own_work(!wrap.is_owed, "its counters were to be tried at their wrap");
+  if (wrap.tried.is_safe() || has_own_wraps(safe, wrap.tried)) return;
+  safe.withhold(
+      Cause::kLeftOutRuns,
+      "no run has a violation, but none is long enough for its counters to wrap, " +
+          (wrap.tried.violation ? "where they fail"
+                                : "and no copy could show that they survive it: " + wrap.tried.undecided));
 }
 
 }  // namespace
@@ -157,16 +155,12 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
     doubt_other_kinds(verdict);
   check_own_work(!facts.fixed || !verdict.is(Verdict::kSafe), "one length was to speak for all");
   if (!verdict.induction) verdict.induction = facts.induction;
-  if (facts.near_wrap && verdict.is(Verdict::kSafe) && !has_met_each_wrap(verdict)) {
-    verdict.withhold(
-        Cause::kLeftOutRuns,
-        "no run has a violation, but none is long enough for its counters to wrap, where they fail");
-  }
+  if (verdict.is(Verdict::kSafe)) judge_wraps(verdict, facts.wrap);
   if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;
   if (facts.survey_of_fixed && facts.survey_of_fixed->violation && verdict.is(Verdict::kIncomplete))
     verdict.survey = {.violation = facts.survey_of_fixed->violation};
-  if (facts.near_wrap && verdict.is(Verdict::kIncomplete))
-    (verdict.survey ? *verdict.survey : verdict.survey.emplace()).near_wrap = facts.near_wrap;
+  if (facts.wrap.tried.violation && !verdict.is(Verdict::kViolation))
+    (verdict.survey ? *verdict.survey : verdict.survey.emplace()).near_wrap = facts.wrap.tried.violation;
   if (!verdict.is(Verdict::kIncomplete)) return verdict;
   if (outcome.cause == Cause::kDepthLimit && !options.limits.max_depth)
     outcome.reason += ", which `--max-depth` raises";

@@ -149,8 +149,8 @@ constexpr std::array<Answer, sizeof...(kFunctions)> kAnswersOf = {ChildCall<kFun
 // All that a child can be asked.
 constexpr auto kAnswers =
     kAnswersOf<code_of, replay_found, is_endless_or_refused, fly_pilot, measure_queues, marks_and_prospects,
-               price_of_states, sampled_points, violation_near_wrap, survey_sizes, induction::answer,
-               confirm_induction, judge_cycles, search_numbered, small_search, find_unconfirmed, profile_of,
+               price_of_states, sampled_points, try_wraps, survey_sizes, induction::answer, confirm_induction,
+               judge_cycles, search_numbered, small_search, find_unconfirmed, profile_of,
                fewer_states_to_pass>;
 
 size_t number_of(Answer answer) { return std::ranges::find(kAnswers, answer) - kAnswers.begin(); }
@@ -222,6 +222,22 @@ auto Errands::unless_cut_short(const Ask& ask) const -> decltype(ask()) {
   return {};
 }
 
+// What stops the job is no failure of the try, and nor is what another machine may do better.
+auto Errands::unless_it_fails(const auto& ask, const auto& undecided) const -> decltype(ask()) {
+  try {
+    return ask();
+  } catch (const ChildKilled&) {
+    throw;
+  } catch (const ChildLate&) {
+    throw;
+  } catch (const ChildFailed& failure) {
+    const bool awaits_memory =
+        dynamic_cast<const ChildTooLarge*>(&failure) != nullptr && !control_.value().alone;
+    if (awaits_memory || control_.value().stop.stop_requested()) throw;
+    return undecided(failure.what());
+  }
+}
+
 Replayed Errands::replay(const Search& search, const FoundViolation& found) const {
   return ask_child<replay_found>(control_, "replaying it", Recipe{search.written->variant}, recipe_of(search),
                                  search.compile.reductions, found);
@@ -257,8 +273,13 @@ std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t dep
   return ask_child<sampled_points>(control_, "sampling runs", Recipe{variant}, depth, only);
 }
 
-std::optional<SmallerViolation> Errands::try_near_wrap(const Variant& written) const {
-  return ask_child<violation_near_wrap>(control_, "trying counters near their wrap", Recipe{written});
+WrapTry Errands::try_wraps(const Variant& written, uint64_t max_states) const {
+  return unless_it_fails(
+      [&] {
+        return ask_child<ringcheck::try_wraps>(control_, "trying counters near their wrap", Recipe{written},
+                                               max_states);
+      },
+      [](std::string why) { return WrapTry{.undecided = std::move(why)}; });
 }
 
 Survey Errands::survey(const Variant& written) const {
@@ -289,7 +310,7 @@ SmallOutcome Errands::search_or_fail(const Search& search) const {
 }
 
 SmallOutcome Errands::search(const Search& search) const {
-  return unless_cut_short([&] { return search_or_fail(search); });
+  return unless_too_large([&] { return search_or_fail(search); });
 }
 
 std::optional<UnconfirmedPoints> Errands::find_unconfirmed(const Variant& variant,

@@ -15,6 +15,7 @@
 #include "job/real_coverage.h"
 #include "job/replay.h"
 #include "job/search.h"
+#include "job/sizes/wraps.h"
 #include "report/profile.h"
 
 namespace ringcheck {
@@ -39,7 +40,7 @@ class Errands {
                                      const std::optional<Variant>& only = {}) const;
 
   // These take as long as a search.
-  std::optional<SmallerViolation> try_near_wrap(const Variant& written) const;
+  WrapTry try_wraps(const Variant& written, uint64_t max_states) const;
   Survey survey(const Variant& written) const;
   induction::Attempt induce(const induction::Request& request) const;
   Confirmed confirm(const Variant& written, const Induction& proof) const;
@@ -54,8 +55,10 @@ class Errands {
   std::optional<UnconfirmedPoints> find_unconfirmed(const Variant& variant,
                                                     const std::vector<uint32_t>& points) const;
 
-  // No verdict or pass rests on these two, so they give nothing in either case, or if they are stopped.
+  // As search_or_fail(), but likewise.
   SmallOutcome search(const Search& search) const;
+
+  // No verdict or pass rests on it, so it gives nothing in either case, or if it is stopped.
   std::optional<Profile> profile(const Variant& variant) const;
 
   // The same, but it throws in those cases: InputError for a limit. Takes seconds.
@@ -72,6 +75,7 @@ class Errands {
   auto unless_too_large(const Ask& ask) const -> decltype(ask());
   template <typename Ask>
   auto unless_cut_short(const Ask& ask) const -> decltype(ask());
+  auto unless_it_fails(const auto& ask, const auto& undecided) const -> decltype(ask());
 
   std::optional<ChildControl> control_;
 };

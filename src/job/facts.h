@@ -8,6 +8,7 @@
 
 #include "job/proofs.h"
 #include "job/room.h"
+#include "job/sizes/wraps.h"
 #include "job/widths.h"
 
 namespace ringcheck {
@@ -64,6 +65,11 @@ struct FixedLength {
   std::string before;  // The Facts that it goes back to.
 };
 
+struct Wrap {
+  bool is_owed = false;  // It has yet to try its counters at their wrap.
+  WrapTry tried;
+};
+
 struct Facts {
   enum class Phase : uint8_t {
     kChosen,
@@ -84,8 +90,7 @@ struct Facts {
   Reach given_up;            // and how far the last of them got.
   bool is_piloted = false;
 
-  bool owes_wrap = false;  // It has yet to try its counters near their wrap.
-  std::optional<SmallerViolation> near_wrap;
+  Wrap wrap;  // Of the job as it was submitted, whatever is searched in its place.
   std::optional<Survey> survey;
   uint32_t hunts = 0;  // That have begun.
   std::optional<DueHunt> hunt;

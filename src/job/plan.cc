@@ -15,12 +15,12 @@ Facts facts_in(const Program& job, const PlanNote& note, const PlanOptions& opti
   const auto noted = wire::decode<Facts>(std::string(note.begin(), note.end()));
   if (noted && noted->build == build_id()) return *noted;
   const std::optional<ChosenSteps>& chosen = options.chosen;
-  const bool owes_wrap = rules::begins_near_wrap(job, options);
+  const bool owes_wrap = options.tries_wraps && owes_try_of_wrap(job);
   return {.build = std::string(build_id()),
           .phase = chosen ? Facts::Phase::kChosen : Facts::Phase::kUsual,
           .caution = {.every_step = chosen && (chosen->every_step || chosen->engine != Engine::kFast)},
-          .owes_wrap = owes_wrap,
-          .alone = std::string(owes_wrap                                 ? rules::kWrapName
+          .wrap = {.is_owed = owes_wrap},
+          .alone = std::string(owes_wrap && !chosen                      ? rules::kWrapName
                                : rules::begins_with_survey(job, options) ? rules::kSurveyName
                                                                          : "")};
 }
@@ -51,7 +51,7 @@ uint64_t JobPlan::expected_states() const {
 
 std::vector<std::string> JobPlan::news() const {
   Survey known = survey().value_or(Survey());
-  known.near_wrap = stage_->facts.near_wrap;
+  known.near_wrap = stage_->facts.wrap.tried.violation;
   return has_violation() ? std::vector<std::string>() : survey_news(known);
 }
 

@@ -40,6 +40,7 @@ struct PlanOptions {
   uint64_t states_to_shorten = 100'000'000;
   uint64_t work_to_shorten = 100'000'000'000;
   uint64_t unpriced_states = 250'000;  // A search with no more is not worth the pricing of its states.
+  bool tries_wraps = true;             // A copy of a job does not.
   bool hunts = true;                   // Only tests of other rules do without job/rules/hunting.cc.
   uint64_t work_of_a_hunt = 0;         // Only tests set it, so that a small job hunts.
   bool induces = is_induction_switched_on();

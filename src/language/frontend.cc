@@ -16,13 +16,17 @@ namespace ringcheck {
 namespace language {
 namespace {
 
-Program lowered(const Variant& variant, bool keeps_values_apart) {
+Program lowered(const Variant& variant, bool keeps_values_apart,
+                const std::optional<Narrowing>& narrowing = {}) {
   Program program{.variant = variant, .old = old_rules_of(variant.fabric)};
   try {
-    const std::vector<Declaration> declarations = gather_declarations(program.variant);
+    std::vector<Declaration> declarations = gather_declarations(program.variant);
+    if (is_near_wrap(variant)) open_sizes(declarations);
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
+    builder.narrowing = narrowing;
     lower_declarations(builder, declarations);
+    if (narrowing) narrowing->finish(program);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};
     }
@@ -68,14 +72,17 @@ Program analysed(const Variant& variant) {
           fmt::format("a file's name is longer than the limit of {} bytes", limits::kStringBytes));
     }
   }
-  Program program = lowered(variant, false);
+  std::optional<Narrowing> narrowing;
+  if (const std::optional<int64_t> least = small_number_of(variant, kModulusDefine))
+    narrowing.emplace(wide_counters(variant), *least);
+  Program program = lowered(variant, false, narrowing);
   find_computed_mods(program);
   find_hand_wraps(program);
   // The fabric block may come after the threads, so only now is the CPU known.
   const bool has_late_loads = program.cpu == Cpu::kArm && !program.old.stores_follow_loads;
   if (has_late_loads) {
     std::vector<Points::Mod> mods = std::move(program.points.mods);
-    program = lowered(variant, true);
+    program = lowered(variant, true, narrowing);
     program.points.mods = std::move(mods);
   }
   start_near_wraps(program);
@@ -108,6 +115,11 @@ Program build_loose_program(const Variant& variant) {
 }
 
 }  // namespace language
+
+WideCounters wide_counters(const Variant& variant) {
+  const Program program = language::lowered(variant, false);
+  return language::CounterFlow(program).found();
+}
 
 Program build_program(const Variant& variant) {
   Program program = language::analysed(variant);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "language/tables/settings.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -35,10 +36,11 @@ Paragraphs violation_told(const Survey& survey) {
                         "the variant "
                         "with those options.",
                         what)
-          : fmt::format("If its wide counters start near their wrap, {}. For its trace, check the variant "
-                        "with that option. "
-                        "Values there count from the start, so the wrap comes as a counter reaches {}.",
-                        what, found->sizes.begin()->second)};
+          : fmt::format("If its wide counters {}, {}. For its trace, check the variant with those options.",
+                        found->sizes.contains(std::string(kWrapDefine))
+                            ? "start near their wrap"
+                            : "have a small modulus, so that they wrap",
+                        what)};
   paragraphs.insert(paragraphs.end(), found->summary.begin(), found->summary.end());
   return paragraphs;
 }

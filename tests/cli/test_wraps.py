@@ -2,30 +2,43 @@
 import pytest
 from cli_support import ROOT, one_line, run, run_json
 
-RING = """param MESSAGES = 5; const WRAP = 1 << 32; param SLOTS = 2; fabric { }
-    host tx { mem head: mod WRAP; } host rx { mem slot[SLOTS]: 0..MESSAGES; mem tail: mod WRAP; }
+RING = """%(kind)s MESSAGES = 5; const WRAP = %(wrap)s; %(kind)s SLOTS = 2; fabric { %(fabric)s }
+    struct Header { urgent: bool; seq: mod min(WRAP, 0x100000000); }
+    host tx { mem head: %(type)s; }
+    host rx { mem slot[SLOTS]: 0..MESSAGES; mem tail: %(type)s; mem header: Header; }
     qp link: tx <-> rx; stream messages: MESSAGES;
+    fn later(a: 0..WRAP - 1, b: 0..WRAP - 1) -> bool { return a > b; }
     process producer on tx {
-      var sent: mod WRAP; var count: 0..MESSAGES;
-      for (n in 0..MESSAGES - 1) {
+      var sent: %(type)s; var count: 0..MESSAGES;
+      %(loop)s {
         %(room)s
-        write(link, rx.slot[n %% SLOTS], n + 1, signaled = false);
-        sent += 1;
-        write(link, rx.tail, %(tail)s);
+        write(link, rx.slot[%(n)s %% SLOTS], %(n)s + 1, signaled = false);
+        sent = (sent + 1) %(reduced)s;
+        write(link, rx.%(word)s, %(tail)s);
         poll(link);
       }
     }
     service consumer on rx {
-      var taken: mod WRAP;
+      var taken: %(type)s;
       loop {
-        await (%(ready)s);
+        %(wait)s
         deliver(messages, slot[taken %% SLOTS]);
-        taken += 1;
+        taken = (taken + 1) %(reduced)s;
         write(link, tx.head, taken);
         poll(link);
       }
     }"""
-SOUND = {"room": "await ((sent - head) % WRAP < SLOTS);", "tail": "sent", "ready": "tail != taken"}
+SOUND = {"kind": "param", "wrap": "1 << 32", "type": "mod WRAP", "reduced": "", "fabric": "",
+         "loop": "for (n in 0..MESSAGES - 1)", "n": "n", "room": "await ((sent - head) % WRAP < SLOTS);",
+         "word": "tail", "tail": "sent", "wait": "await (tail != taken);"}
+ORDERED = {"wait": "await (tail > taken);"}
+BY_REMAINDER = {"type": "0..WRAP - 1", "reduced": "% WRAP"}
+NUMBERING = {"loop": "while (sent < MESSAGES)", "n": "sent"}  # The counter is the message's number too.
+IN_HEADER = {"word": "header", "tail": "Header(seq = sent)"}
+IN_ROUTINE = {"wait": "await (later(tail, taken));"}
+UNWRAPPED = {"wait": """loop {
+    var seen: mod WRAP = tail; var end: 0..2 * WRAP = seen < taken ? seen + WRAP : seen;
+    if (end - taken > 0) { break; } }"""}
 
 
 def ring(tmp_path, **changes):
@@ -33,22 +46,87 @@ def ring(tmp_path, **changes):
     return tmp_path / "a.ring"
 
 
+def options_of(found):
+    return [f"-D{name}={value}" for name, value in found["sizes"].items()]
+
+
 @pytest.mark.parametrize("changes, flags", [
-    ({"ready": "tail > taken"}, []),
-    ({"ready": "tail > taken", "tail": "n + 1"}, []),
-    ({"ready": "taken + 1 <= tail"}, ["-DMESSAGES=400", "-DSLOTS=128", "--max-states=100"]),
+    (ORDERED, []),
+    (ORDERED, ["--exhaustive"]),
+    (ORDERED, ["--small-steps"]),
+    (ORDERED, ["--reference"]),
+    (ORDERED | {"tail": "n + 1"}, []),
+    (ORDERED | {"kind": "const", "wrap": "100000"}, []),
+    ({"fabric": "cpu = arm;", "wait": "await (tail > taken); load_fence;"}, []),
+    (ORDERED | BY_REMAINDER, []),
+    ({"wait": "await (taken + 1 <= tail);"}, ["-DMESSAGES=400", "-DSLOTS=128", "--max-states=100"]),
     ({"room": "await (sent - head < SLOTS);"}, []),
     ({"room": "await (n < head + SLOTS);"}, []),
     ({"room": "while (count < n) { count += n - count; } await (count - head < SLOTS);"}, []),
     ({}, ["-DSLOTS=3"]),
+    (IN_ROUTINE, []),
+    (IN_ROUTINE | NUMBERING, []),
+    ({"wait": "loop { var seen: 0..WRAP - 1 = tail; if (seen > taken) { break; } }"}, []),
+    ({"wait": "await (max(tail, taken) != taken);"}, []),
+    (IN_HEADER | {"wait": "await (header.seq > taken);"}, []),
+    (ORDERED | {"room": "sent += 1; sent -= 1;" + SOUND["room"]}, []),
+    ({"wait": "await (tail != 0 && tail != taken);"}, []),
+    ({"wait": "await ((tail ^ 0x80000000) > (taken ^ 0x80000000));"}, []),  # As signed numbers.
+    ({"wait": "assert(taken <= MESSAGES); await (tail > taken);"}, []),
+    ({"wait": "var back: mod WRAP = taken - 1; await (tail > (back + 1) % WRAP);"}, []),  # It wraps at once.
 ])
 def test_a_job_whose_counters_fail_at_their_wrap_is_not_safe(tmp_path, changes, flags):
     file = ring(tmp_path, **changes)
     [result] = run_json("check", file, *flags, status=3)
     found = result["smaller_sizes"]["near_wrap"]
-    [(name, wrap)] = found["sizes"].items()
-    [copy] = run_json("check", file, *flags[:2], f"-D{name}={wrap}", "--trace=first", status=1)
+    own = [flag for flag in flags if flag.startswith("-D") and flag[2:].split("=")[0] not in found["sizes"]]
+    [copy] = run_json("check", file, *own, *options_of(found), status=1)
     assert copy["violation"]["kind"] == found["kind"]
+
+
+def test_the_copy_gets_the_room_that_its_bug_needs(tmp_path):
+    (tmp_path / "a.ring").write_text("""param COUNT = 12; fabric { }
+        host tx { mem freed: mod 65536; } host rx { mem cell[16]: 0..COUNT; }
+        qp q: tx <-> rx; stream m: COUNT;
+        process sender on tx {
+          var used: mod 65536;
+          for (n in 1..COUNT) {
+            await (used - freed < 16); write(q, rx.cell[used % 16], n, imm = 0); used += 1; poll(q);
+          }
+        }
+        service receiver on rx {
+          var next: mod 65536;
+          loop { recv(q); deliver(m, cell[next % 16]); next += 1; write(q, tx.freed, next); poll(q); }
+        }""")
+    [result] = run_json("check", tmp_path / "a.ring", status=3)
+    assert "where they fail" in result["reason"]
+
+
+EPOCH = """param COUNT = 2; fabric { } host tx { } host rx { mem epoch: mod 65536; }
+    qp q: tx <-> rx; stream m: COUNT;
+    fn newer(a: 0..65535, b: 0..65535) -> bool { return %s; }
+    process sender on tx {
+      var own: mod 65536;
+      own += 1; write(q, rx.epoch, own); poll(q);
+      for (n in 1..COUNT) { send(q, n); poll(q); }
+    }
+    service receiver on rx {
+      var known: mod 65536; await (newer(epoch, known)); known = epoch; loop { deliver(m, recv(q)); }
+    }"""
+
+
+@pytest.mark.parametrize("length", ["2", "any"])
+@pytest.mark.parametrize("newer, status", [("a > b", 3), ("a > b ? a - b < 32768 : b - a > 32768", 0)])
+def test_a_counter_that_no_length_wraps_starts_near_its_wrap(tmp_path, length, newer, status):
+    (tmp_path / "a.ring").write_text((EPOCH % newer).replace("fabric { }", "fabric { notices = 2; }"))
+    [result] = run_json("check", tmp_path / "a.ring", f"-DCOUNT={length}", status=status)
+    assert status == 0 or result["smaller_sizes"]["near_wrap"]["sizes"]["fabric.wrap"] == 1
+
+
+def test_a_wrap_that_no_copy_can_decide_gives_no_safe(tmp_path):
+    file = ring(tmp_path, room=SOUND["room"] + " assert(n < 5);", **UNWRAPPED)
+    [result] = run_json("check", file, status=3)
+    assert "no copy could show that they survive it" in result["reason"]
 
 
 def test_counters_of_31_bits_that_are_subtracted_as_wider_ones(tmp_path):
@@ -60,8 +138,8 @@ def test_counters_of_31_bits_that_are_subtracted_as_wider_ones(tmp_path):
 
 
 def test_it_is_told_at_once_and_in_the_result(tmp_path):
-    done = run("check", ring(tmp_path, ready="tail > taken"), status=3)
-    told = "If its wide counters start near their wrap, it has a violation (stuck)"
+    done = run("check", ring(tmp_path, **ORDERED), status=3)
+    told = "If its wide counters have a small modulus, so that they wrap, it has a violation (stuck)"
     assert told in one_line(done.stderr) and told in one_line(done.stdout)
     assert "none is long enough for its counters to wrap" in one_line(done.stdout)
 
@@ -69,12 +147,20 @@ def test_it_is_told_at_once_and_in_the_result(tmp_path):
 @pytest.mark.parametrize("changes", [
     {},
     {"room": "await (((n - head) & (WRAP - 1)) < SLOTS);", "tail": "n + 1"},
-    {"ready": "(tail - taken + WRAP / 2) % WRAP - WRAP / 2 > 0"},
-    {"ready": "(tail + 1) % WRAP != (taken + 1) % WRAP"},
+    {"wait": "await ((tail - taken + WRAP / 2) % WRAP - WRAP / 2 > 0);"},
+    {"wait": "await ((tail + 1) % WRAP != (taken + 1) % WRAP);"},
     {"room": "var used: mod WRAP; var room: mod WRAP = SLOTS;"
              "loop { used = sent - head; if (used < room) { break; } }"},
     {"room": SOUND["room"] + " assert(sent < MESSAGES && sent == n);"},
     {"room": SOUND["room"] + " assert(n <= sent && head <= sent && head < n + 1);"},
+    {"wait": "await (tail != taken); assert(tail >= taken &&\n tail - taken <= SLOTS);"},
+    {"wait": "await (((tail - taken) << 32) >> 32 > 0);"},
+    IN_HEADER | {"wait": "await (header.seq != taken);"},
+    BY_REMAINDER,
+    NUMBERING,
+    UNWRAPPED,
+    UNWRAPPED | NUMBERING,
+    UNWRAPPED | {"wrap": "100000", "room": SOUND["room"] + " assert(head <= sent);"},
 ])
 def test_code_that_survives_a_wrap_is_safe_wherever_it_comes(tmp_path, changes):
     for flags in [], ["-Dfabric.wrap=1"], ["-Dfabric.wrap=3"]:
@@ -82,7 +168,7 @@ def test_code_that_survives_a_wrap_is_safe_wherever_it_comes(tmp_path, changes):
 
 
 def test_a_counter_of_62_bits_never_wraps(tmp_path):
-    file = ring(tmp_path, ready="tail > taken")
+    file = ring(tmp_path, **ORDERED)
     file.write_text(file.read_text().replace("1 << 32", "1 << 62"))
     run("check", file, status=0)
 

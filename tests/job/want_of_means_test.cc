@@ -99,6 +99,16 @@ TEST(Replay, ItMayPassTheLimitByAsMuchAgainWithinBounds) {
   EXPECT_EQ(ms_of({.finish_by_ms = 5'000}, 0), 65'000);
 }
 
+TEST(LargerBounds, ASearchThatIsStoppedGivesNoVerdict) {
+  const JobPlan plan = plan_of_text(R"(fabric { } host a { } host b { mem x[3]: bool; }
+      qp q: a <-> b { unplaced = 1; }
+      process p on a { for (i in 0..2) { write(q, b.x[i], true); poll(q); } })");
+  EXPECT_THAT(verdict_after(plan).larger, testing::SizeIs(1));
+  const std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(plan.next(searched(plan), Errands(ChildControl{stop.get_token(), true})), ChildFailed);
+}
+
 TEST(LookForProgress, OneThatIsStoppedGivesNoVerdict) {
   const JobPlan plan = plan_of_text(R"(fabric { crashes = 1; } host h crashes { }
       fn work() { loop { mfence; progress(served); } }

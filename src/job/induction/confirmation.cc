@@ -5,13 +5,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "compiler/compile.h"
 #include "hunt/simulate.h"
-#include "job/final_progress.h"
+#include "job/default_bounds.h"
+#include "job/in_place.h"
 #include "job/induction/copies.h"
 #include "job/length/plan.h"
 #include "job/length/points.h"
-#include "job/plan.h"
-#include "job/threads.h"
+#include "language/length/length.h"
 
 namespace ringcheck {
 namespace {
@@ -20,21 +21,6 @@ constexpr uint64_t kStatesToConfirm = 10'000'000;
 constexpr uint64_t kStatesOfAShortJob = 100'000;  // At least, for its compiles.
 constexpr uint64_t kRunsToConfirm = 200;
 constexpr uint64_t kWorkToConfirm = 1'000'000'000;
-
-JobVerdict decided_in_place(const Program& program, uint64_t max_states) {
-  const Errands errands;
-  JobPlan plan(std::make_shared<const Program>(program),
-               {.limits = {.max_states = max_states}, .hunts = false, .induces = false});
-  for (;;) {
-    const Search& due = plan.due();
-    const ThreadOptions options{.limits = due.limits, .final_progress = final_progress(*due.program)};
-    JobPlan::Step step =
-        plan.is_alone() ? plan.search_alone(errands)
-                        : plan.next(search_on_threads(compile(*due.program, due.compile), options), errands);
-    if (auto* verdict = std::get_if<JobVerdict>(&step)) return std::move(*verdict);
-    plan = plan.after(std::get<NextSearch>(step));
-  }
-}
 
 class Confirmation {
  public:

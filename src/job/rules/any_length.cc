@@ -38,7 +38,7 @@ void keep_covers_of_own_length(JobVerdict& verdict, const Errands& errands) {
 bool needs_any_length(const Stage& stage) {
   const Facts& facts = stage.facts;
   return facts.survey && !facts.survey->length.empty() && !facts.has_tried_any && !facts.kept &&
-         !facts.near_wrap && facts.phase == Facts::Phase::kUsual &&
+         !facts.wrap.tried.violation && facts.phase == Facts::Phase::kUsual &&
          final_progress(*stage.job) >= kLeastMessagesForAny && !needs_cycle_search(*stage.job);
 }
 
@@ -50,7 +50,7 @@ void begin_any_length(Turn& turn) {
       .max_states = std::min(std::min(survey.states, turn.stage.options.limits.max_states) / kShareOfAny,
                              kMostStatesForAny)};
   any.before = wire::encode(turn.next);
-  turn.next = {.build = turn.stage.facts.build, .any = std::move(any)};
+  turn.next = {.build = turn.stage.facts.build, .wrap = turn.next.wrap, .any = std::move(any)};
 }
 
 // Before the rules for a violation. What befalls the job there ends it, as it would elsewhere.

@@ -58,8 +58,8 @@ uint64_t first_allowance(const Stage& stage) {
   // Its sizes are in its text, so nothing tells how large it is.
   const bool is_large = stage.facts.proofs.opening.states != 0 || stage.facts.fixed;
   if (!survey || survey->states == 0) return is_large && has_real_sizes(*stage.job) ? kBlindHunt : 0;
-  const bool has_bug =
-      survey->violation || (stage.facts.near_wrap && final_progress(*stage.job) >= kLeastWideModulus);
+  const bool has_bug = survey->violation ||
+                       (stage.facts.wrap.tried.violation && final_progress(*stage.job) >= kLeastWideModulus);
   const uint64_t states =
       std::min(survey->states, 3 * std::min(stage.options.limits.max_states, kMostStatesThatEarn));
   const uint64_t work = std::min(states * (has_bug ? kFirstHuntOfAStateWithBug : kFirstHuntOfAState),
@@ -133,19 +133,6 @@ void note_clean_runs(Turn& turn) {
 
 }  // namespace
 
-// However small it is, since that decides whether it may be called safe.
-bool begins_near_wrap(const Program& job, const PlanOptions& options) {
-  return std::ranges::any_of(job.points.mods, &Points::Mod::feels_wrap) && !options.exhaustive &&
-         !options.chosen && !has_any_length(job) && !job.variant.defines.contains(std::string(kWrapDefine));
-}
-
-bool needs_near_wrap(const Stage& stage) { return stage.facts.owes_wrap; }
-
-void try_near_wrap(Turn& turn) {
-  turn.next.owes_wrap = false;
-  turn.next.near_wrap = turn.errands.try_near_wrap(turn.stage.job->variant);
-}
-
 bool begins_with_survey(const Program& job, const PlanOptions& options) {
   return may_hunt(job, options) && has_real_sizes(job) && is_worth_a_survey(job);
 }
@@ -183,7 +170,8 @@ void begin_fixed_length(Turn& turn) {
   turn.next.survey_of_fixed.emplace();
   if (const std::optional<Program> fixed = with_fixed_length(*turn.stage.job)) {
     const int64_t length = std::stoll(fixed->variant.defines.at(length_name(*turn.stage.job)));
-    turn.next = {.build = turn.next.build, .fixed = {{length, wire::encode(turn.next)}}};
+    turn.next = {
+        .build = turn.next.build, .wrap = turn.next.wrap, .fixed = {{length, wire::encode(turn.next)}}};
   }
 }
 

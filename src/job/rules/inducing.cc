@@ -30,7 +30,7 @@ bool may_induce(const Stage& stage) {
   const Facts& facts = stage.facts;
   return options.induces && !options.exhaustive && !options.chosen && !options.limits.max_depth &&
          facts.phase == Facts::Phase::kUsual && !facts.kept && !facts.induction && !facts.any &&
-         !facts.near_wrap;
+         facts.wrap.tried.is_safe();
 }
 
 // 0 if no proof would fit.

@@ -87,7 +87,7 @@ Move take_last_resort(Turn& turn) {
   now = {.build = now.build,
          .phase = Facts::Phase::kLastResort,
          .caution = {.pauses = now.caution.pauses, .every_step = now.caution.every_step},
-         .near_wrap = now.near_wrap,
+         .wrap = now.wrap,
          .too_large = {.cause = large.cause,
                        .reason = fmt::format("{} with {}", large.reason, with_values_of("", now.room.raised)),
                        .states = large.states,

@@ -77,6 +77,8 @@ constexpr auto kRules = std::to_array<Rule>({
     {kSafe, look_past_stated_bounds},   // A stated bound made a step wait -> a short search with more room.
 
     {kEnding, end_any_length},          // `any` in place of the job's length gave no proof -> the job's own.
+    {kEnding, decide_wraps,             // The try of its counters lacked states -> it again, with more.
+     kWrapName, "to try its counters near their wrap"},
 });
 // clang-format on
 

@@ -111,11 +111,13 @@ Move look_past_stated_bounds(Turn& turn);
 Move judge_reference(Turn& turn);
 Move go_on_with_usual_steps(Turn& turn, std::optional<JobVerdict> verdict);
 
-// hunting.cc
-bool begins_near_wrap(const Program& job, const PlanOptions& options);
-bool begins_with_survey(const Program& job, const PlanOptions& options);
+// wraps.cc
 bool needs_near_wrap(const Stage& stage);
 void try_near_wrap(Turn& turn);
+Move decide_wraps(Turn& turn);
+
+// hunting.cc
+bool begins_with_survey(const Program& job, const PlanOptions& options);
 bool needs_survey(const Stage& stage);
 void survey_smaller_sizes(Turn& turn);
 bool needs_hunt(const Stage& stage);

@@ -248,20 +248,8 @@ Survey survey_sizes(const Program& written) {
   }
 }
 
-// Half way, the ring may be full at the wrap. But some counters rise only once in many messages.
-std::optional<SmallerViolation> violation_near_wrap(const Program& written) {
-  constexpr int64_t kLatestWrap = 1000;
-  const int64_t messages = written.streams.empty() ? 0 : written.streams.front().messages;
-  for (const int64_t wrap : {std::clamp<int64_t>(messages / 2, 2, kLatestWrap), int64_t{1}}) {
-    const Sizes sizes = {{std::string(kWrapDefine), wrap}};
-    const std::optional<Program> copy = program_at_sizes(written, sizes);
-    try {
-      if (auto found = copy ? violation_in(*copy, sizes, {.has_finding = true}) : std::nullopt) return found;
-    } catch (const InputError&) {
-      return {};  // A step passes a limit of the language.
-    }
-  }
-  return {};
+std::optional<SmallerViolation> violation_of_runs(const Program& copy, const Sizes& sizes) {
+  return violation_in(copy, sizes, {});
 }
 
 }  // namespace ringcheck

@@ -16,7 +16,7 @@ bool is_worth_a_survey(const Program& written);
 // It takes a few seconds at most, and a small part of the job's own work.
 Survey survey_sizes(const Program& written);
 
-// Of a copy whose wide counters start near their wrap. It takes a second or two.
-std::optional<SmallerViolation> violation_near_wrap(const Program& written);
+// Of random runs of a copy with those sizes, for under a second. Nothing says nothing.
+std::optional<SmallerViolation> violation_of_runs(const Program& copy, const Sizes& sizes);
 
 }  // namespace ringcheck

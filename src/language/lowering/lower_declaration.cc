@@ -245,7 +245,8 @@ class Declarations {
     if (binding.value) {
       builder_.check_constant_record(array.type.notation, *binding.value, scope);
     }
-    const std::optional<int64_t> initial = fit(array.type, given);
+    const std::optional<int64_t> initial =
+        fit(array.type, builder_.narrowing ? builder_.narrowing->constant(given) : given);
     if (!initial) {
       refuse(binding.value->where, "{} does not fit '{}', which holds {}", given, array.name,
              to_string(array.type));

@@ -66,6 +66,11 @@ bool Lowering::arguments_set_variable(const Node& call) {
 }
 
 ExprId Lowering::value(const Node& node) {
+  if (builder_.narrowing && is_constant(node)) {
+    Linear constant = builder_.linear(node, *scope_);
+    constant.offset = builder_.narrowing->constant(constant.offset);
+    return out_.constant(constant, node.where);
+  }
   switch (node.kind) {
     case Node::kNumber:
       return out_.constant(node.number, node.where);

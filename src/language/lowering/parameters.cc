@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "language/counters.h"
 #include "language/evaluate.h"
 #include "language/length/length.h"
 #include "language/limits.h"
@@ -39,7 +40,7 @@ void check_setting_define(const std::string& name) {
   };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
-  if (name == kWrapDefine || name == kOneClassDefine) return;
+  if (name == kWrapDefine || name == kModulusDefine || name == kOneClassDefine) return;
   const auto names_pair = [&](const auto& row) {
     return name.starts_with(fmt::format("{}{}.", kSettingPrefix, row.name));
   };

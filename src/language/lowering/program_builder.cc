@@ -181,7 +181,7 @@ Type ProgramBuilder::type(const TypeSyntax& syntax, const Scope& scope) {
       if (modulus < 1) {
         refuse(syntax.where, "the type mod {} is empty", modulus);
       }
-      return {0, modulus - 1, true};
+      return {0, (narrowing ? narrowing->modulus_at(syntax.where, modulus) : modulus) - 1, true};
     }
     case TypeSyntax::kRange: {
       const int64_t low = constant(syntax.operands[0], scope);

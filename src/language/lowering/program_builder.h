@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "language/length/linear.h"
+#include "language/lowering/narrowing.h"
 #include "language/lowering/records.h"
 #include "language/lowering/scope.h"
 
@@ -84,6 +85,7 @@ class ProgramBuilder {
   int64_t declared_words = 0;
   int64_t variable_elements = 0;
   LengthFolds length;
+  std::optional<Narrowing> narrowing;
   bool keeps_values_apart = false;  // See apart.h.
 
  private:

@@ -1,278 +1,197 @@
-// A counter of 32 bits wraps after billions of steps, which no search takes. With `-D fabric.wrap=K`, each
-// wide counter starts K short of its wrap.
+// With `-D fabric.wrap=K`, each wide counter starts K short of its wrap, and has its real value from there
+// on. That tries a counter which no number of messages brings to its wrap, such as an epoch.
 //
-// To give it that value would break its ties to plain counts, such as a loop's variable or a message's
-// number. So every value stays as it is, and counts from the start. Only what a wrap can change is rewritten:
-// an order or a difference of two counters, or of a counter and a plain count, and a remainder by a number
-// that does not divide the modulus. There, a counter of modulus M that has reached K reads as M less. Both
-// sides of a comparison are then off by the same M - K from their real values.
-//
-// A wide type may also hold a length or a difference, which does not start near any wrap. So a counter is
-// only what counts up, or gets another counter or a count. In doubt it is none, and a bug is missed.
+// A variant may rely on its counters' start, as when one numbers the messages, or stands against a loop's
+// variable. So where a counter meets a plain value, the distance between their starts is put in. A job checks
+// that this has left the variant as it was: with a K that no run reaches, it must have no violation.
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.h"
+#include "language/counters.h"
+#include "language/intervals.h"
 #include "language/passes/passes.h"
 #include "language/syntax/lexer.h"
-#include "language/tables/settings.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
 namespace {
 
-// A wider counter stands for one that never wraps.
-constexpr int64_t kMostWrappingModulus = int64_t{1} << 40U;
-
-bool is_wide(const Type& type) {
-  return type.wraps && type.high >= kLeastWideModulus - 1 && type.high < kMostWrappingModulus;
-}
-
-// A sum, by its terms.
-struct WrapTerms {
-  struct Term {
-    ExprId id = kNone;
-    int sign = 1;
-    Type counter;  // It wraps only if the term is a counter's value.
-  };
-
-  int counters() const {
-    return static_cast<int>(std::ranges::count_if(all, [](const Term& term) { return term.counter.wraps; }));
-  }
-  bool is_difference() const { return counters() > 0 && (degree == 0 || degree + counts == 0); }
-
-  std::vector<Term> all;
-  int degree = 0;  // The sum of the counters' signs,
-  int counts = 0;  // and of the plain counts'.
-};
-
-class NearWrap {
+class MovedStart {
  public:
-  NearWrap(Program& program, std::optional<int64_t> wrap) : program_(program), wrap_(wrap) {}
+  MovedStart(Program& program, int64_t wrap)
+      : before_(program), flow_(before_), program_(program), wrap_(wrap) {}
 
   void apply() {
-    for (size_t known = SIZE_MAX; std::exchange(known, vetoed_.size()) != vetoed_.size();) {
-      counters_.clear();
-      for (size_t found = SIZE_MAX;
-           std::exchange(found, counters_.size() + notifies_) != counters_.size() + notifies_;)
-        for_each_instruction([&](Instruction& at) { note_stores(at); });
+    for (uint32_t array = 0; array < program_.arrays.size(); ++array) move_start_of(array);
+    for (thread_ = 0; thread_ < program_.threads.size(); ++thread_) {
+      std::vector<bool> is_declared(program_.threads[thread_].variables.size());
+      for (Instruction& at : program_.threads[thread_].code) {
+        rewrite(at);
+        if (at.code == Code::kAssign && !is_declared[at.variable]) move_start_of(at);
+        if (at.variable != kNone) is_declared[at.variable] = true;
+      }
     }
-    for_each_instruction([&](Instruction& at) {
-      if (!is_in_assertion(at)) for_each_operand(at, [&](ExprId& id) { id = rewritten(id); });
-    });
+    thread_ = kNone;
+    is_bookkeeping_ = true;
+    for (auto* properties :
+         {&program_.invariants, &program_.finals, &program_.covers, &program_.exemptions}) {
+      for (Property& property : *properties) property.holds = moved(property.holds);
+    }
   }
 
  private:
-  void for_each_instruction(const auto& visit) {
-    for (Thread& thread : program_.threads) {
-      thread_ = &thread;
-      std::ranges::for_each(thread.code, visit);
-    }
+  int64_t start_of(int64_t value, int64_t modulus) const {
+    return (value % modulus - wrap_ + 2 * modulus) % modulus;
   }
 
-  // An assertion, like a property, is the model's own bookkeeping. Its short circuits are steps on its line.
-  bool is_in_assertion(const Instruction& at) const {
-    return std::ranges::any_of(thread_->code, [&](const Instruction& assertion) {
-      return assertion.code == Code::kAssert && assertion.where <= at.where &&
-             assertion.where.file == at.where.file && assertion.where.line == at.where.line;
-    });
-  }
-
-  const Expr& expr(ExprId id) const { return program_.exprs[id]; }
-  Type type_of(const WordRef& word) const {
-    return word.array == kNone ? Type{} : program_.arrays[word.array].type;
-  }
-
-  // What it reduces its operand by, or 0.
-  int64_t divisor_of(const Expr& of) const {
-    if (of.op == Op::kWrap) return of.value;
-    if (of.remainder == kNone || expr(of.b).op != Op::kConst) return 0;
-    return expr(of.b).value + (of.op == Op::kBitAnd ? 1 : 0);
-  }
-
-  // Of a variable or a word whose value it is. A temporary has that of the word that is loaded into it.
-  Type declared_type(ExprId id) const {
-    if (expr(id).op != Op::kVar) return {};
-    const Variable& variable = thread_->variables[expr(id).value];
-    const auto given = std::ranges::find(thread_->code, expr(id).value, &Instruction::variable);
-    if (variable.type.wraps || !variable.name.empty() || given == thread_->code.end()) return variable.type;
-    return type_of(given->word);
-  }
-
-  // A plain variable that rises, and either does nothing else or has the range of a stream's messages.
-  bool is_count(ExprId id) const {
-    if (expr(id).op != Op::kVar || declared_type(id).wraps) return false;
-    bool rises = false;
-    bool only_rises = true;
-    for (const Instruction& at : thread_->code) {
-      if (at.variable != expr(id).value) continue;
-      const ExprId given = at.code == Code::kAssign ? at.value : id;
-      const Expr& value = expr(expr(given).op == Op::kFit ? expr(given).a : given);
-      const bool adds =
-          value.op == Op::kAdd && expr(value.a).op == Op::kVar && expr(value.a).value == at.variable;
-      rises |= adds;
-      only_rises &= expr(adds ? value.b : id).op == Op::kConst || value.op == Op::kConst;
-    }
-    const int64_t high = declared_type(id).high;
-    return rises && (only_rises || std::ranges::any_of(program_.streams, [&](const Stream& stream) {
-                       return high >= stream.messages;
-                     }));
-  }
-
-  void add_terms(ExprId id, int sign, WrapTerms& terms) const {
-    const Expr& sum = expr(id);
-    if (sum.op == Op::kAdd || sum.op == Op::kSub) {
-      add_terms(sum.a, sign, terms);
-      return add_terms(sum.b, sum.op == Op::kSub ? -sign : sign, terms);
-    }
-    Type counter = declared_type(id);
-    if (!counters_.contains(counter.mod)) counter = {};
-    if (const int64_t divisor = divisor_of(sum); divisor >= kLeastWideModulus) {
-      const WrapTerms reduced = terms_of(sum.a);
-      for (const WrapTerms::Term& term : reduced.all) {
-        if (term.counter.wraps && reduced.degree == 1 && !reduced.is_difference())
-          counter = {
-              .high = std::min(divisor - 1, term.counter.high), .wraps = true, .mod = term.counter.mod};
+  void move_start_of(uint32_t index) {
+    Array& array = program_.arrays[index];
+    const CounterShape& shape = flow_.of_array(index);
+    if (shape.is_counter() && array.type.notation == kNone) {
+      array.initial = std::clamp(start_of(array.initial, shape.modulus), array.type.low, array.type.high);
+    } else if (shape.wraps() && array.type.notation != kNone) {
+      int64_t stride = 1;
+      for (const auto& [name, type] : program_.notations[array.type.notation].fields) {
+        const int64_t values = type.high - type.low + 1;
+        const int64_t digit = array.initial / stride % values;
+        if (type.wraps && flow_.found().types.contains(program_.points.mods[type.mod].where))
+          array.initial += (start_of(digit, values) - digit) * stride;
+        stride *= values;
       }
     }
-    terms.all.push_back({id, sign, counter});
-    terms.degree += counter.wraps ? sign : 0;
-    terms.counts += is_count(id) ? sign : 0;
   }
 
-  WrapTerms terms_of(ExprId id, ExprId less = kNone) const {
-    WrapTerms terms;
-    add_terms(id, 1, terms);
-    if (less != kNone) add_terms(less, -1, terms);
-    return terms;
+  // Any later constant is a reset, which sets the real value.
+  void move_start_of(Instruction& declaration) {
+    const Variable& variable = program_.threads[thread_].variables[declaration.variable];
+    const CounterShape& shape = flow_.of_variable(thread_, declaration.variable);
+    const Expr& given = program_.exprs[declaration.value];
+    const Expr& value = given.op == Op::kWrap || given.op == Op::kFit ? program_.exprs[given.a] : given;
+    if (!shape.is_counter() || variable.given == Variable::Given::kByNoVar || value.op != Op::kConst) return;
+    declaration.value = constant(
+        std::clamp(start_of(value.value, shape.modulus), variable.type.low, variable.type.high), value.where);
   }
 
-  void note_counter(const Type& type) {
-    if (is_wide(type) && !vetoed_.contains(type.mod)) counters_.insert(type.mod);
-  }
-
-  void note_store(const Type& type, ExprId value) {
-    if (!is_wide(type)) return;
-    const WrapTerms terms = terms_of(value);
-    const auto has = [&](const auto& test) { return std::ranges::any_of(terms.all, test); };
-    const bool changes_itself =
-        terms.all.size() > 1 && has([&](const auto& term) { return declared_type(term.id).mod == type.mod; });
-    const bool is_notice = has([&](const auto& term) {
-      return expr(term.id).op == Op::kVar && std::ranges::any_of(thread_->code, [&](const Instruction& at) {
-               return at.code == Code::kRecv && at.variable == expr(term.id).value;
-             });
-    });
-    if (terms.is_difference() || (changes_itself && has([](const auto& term) { return term.sign < 0; }))) {
-      vetoed_.insert(type.mod);
-    } else if (changes_itself || terms.degree == 1 || terms.counts == 1 || (is_notice && notifies_ != 0)) {
-      note_counter(type);
-    }
-  }
-
-  void note_stores(const Instruction& at) {
-    if (at.value != kNone && expr(at.value).op == Op::kWrap)
-      note_store({.high = expr(at.value).value - 1, .wraps = true, .mod = expr(at.value).mod},
-                 expr(at.value).a);
-    if (at.code == Code::kCpuFetchAdd) note_addition(type_of(at.word), at.value);
-    if (at.code != Code::kPost) return;
+  void rewrite(Instruction& at) {
+    is_bookkeeping_ = flow_.assertion_at(at.where).has_value();
     const Post& post = at.post;
-    const Type remote = type_of(post.remote);
-    const Type local = type_of(post.local);
-    if (post.notice != kNone && terms_of(post.notice).degree == 1) notifies_ = 1;
-    if (counters_.contains((has_source(post.verb) ? local : remote).mod))
-      note_counter(has_source(post.verb) ? remote : local);
-    for (const ExprId value : post.values)
-      post.verb == Verb::kFetchAdd ? note_addition(remote, value) : note_store(remote, value);
-  }
-
-  void note_addition(const Type& type, ExprId addend) {
-    if (is_wide(type) &&
-        (expr(addend).op == Op::kNeg || (expr(addend).op == Op::kConst && expr(addend).value < 0)))
-      vetoed_.insert(type.mod);
-    note_counter(type);
+    for_each_operand(at, [&](ExprId& operand) {
+      const bool is_data =
+          std::ranges::any_of(post.values, [&](const ExprId& id) { return &id == &operand; });
+      if (is_data && post.verb != Verb::kFetchAdd) {
+        operand = moved_into(operand, program_.arrays[post.remote.array].type);
+      } else {
+        operand =
+            at.code == Code::kDeliver || at.code == Code::kAssert ? from_start(operand) : moved(operand);
+      }
+    });
   }
 
   ExprId add(Expr added) {
-    if (added.op == Op::kConst) added.range = {added.value, added.value};
     program_.exprs.push_back(std::move(added));
     return program_.exprs.size() - 1;
   }
 
-  // `terms` are those of a sum that `id` is part of.
-  ExprId sum_rewritten(ExprId id, const WrapTerms& terms, bool feels_wrap) {
-    Expr sum = expr(id);
-    if (sum.op == Op::kAdd || sum.op == Op::kSub) {
-      sum.a = sum_rewritten(sum.a, terms, feels_wrap);
-      sum.b = sum_rewritten(sum.b, terms, feels_wrap);
-      return wrap_ ? add(std::move(sum)) : id;
-    }
-    const Type counter = std::ranges::find(terms.all, id, &WrapTerms::Term::id)->counter;
-    if (!feels_wrap || !counter.wraps) return rewritten(id);
-    program_.points.mods[counter.mod].feels_wrap = true;
-    if (!wrap_) return id;
-    const auto with = [&](Op op, int64_t number) {
-      return add({.op = op, .a = id, .b = add({.value = number, .where = sum.where}), .where = sum.where});
-    };
-    return add({.op = Op::kCond,
-                .a = with(Op::kGe, *wrap_),
-                .b = with(Op::kSub, counter.high + 1),
-                .c = id,
-                .where = sum.where});
+  ExprId constant(int64_t value, Location where) {
+    return add({.value = value, .range = {value, value}, .where = where});
   }
 
-  ExprId rewritten(ExprId id) {
+  ExprId with(ExprId id, Op op, int64_t number) {
+    const Location where = program_.exprs[id].where;
+    return add({.op = op,
+                .a = id,
+                .b = constant(number, where),
+                .range = kEverything,
+                .may_fail = true,
+                .where = where});
+  }
+
+  // Until its counters wrap, that sum is then what it was.
+  ExprId less_start(ExprId id, const CounterShape& sum) {
+    return sum.counters == 0 || sum.is_opaque ? id : with(id, Op::kSub, sum.counters * (sum.modulus - wrap_));
+  }
+
+  // The value that it would have, had its counters started as written.
+  ExprId from_start(ExprId id) {
     if (id == kNone) return id;
-    Expr made = expr(id);
-    if (made.op == Op::kAdd || made.op == Op::kSub) {
-      const WrapTerms terms = terms_of(id);
-      return sum_rewritten(id, terms, terms.is_difference());
-    }
-    if (const int64_t divisor = divisor_of(made); divisor > 0) {
-      const WrapTerms terms = terms_of(made.a);
-      const bool jumps = std::ranges::any_of(terms.all, [&](const WrapTerms::Term& term) {
-        return term.counter.wraps && (term.counter.high + 1) % divisor != 0;
-      });
-      made.a = sum_rewritten(made.a, terms, jumps && (terms.is_difference() || divisor < kLeastWideModulus));
-    } else if (made.op >= Op::kEq && made.op <= Op::kGe) {
-      const WrapTerms terms = terms_of(made.a, made.b);
-      const bool is_equality = made.op == Op::kEq || made.op == Op::kNe;
-      const bool feels_wrap =
-          terms.is_difference() && (!is_equality || (terms.degree == 0 && terms.all.size() > 2));
-      made.a = sum_rewritten(made.a, terms, feels_wrap);
-      made.b = sum_rewritten(made.b, terms, feels_wrap);
-    } else {
-      for (ExprId* operand : {&made.a, &made.b, &made.c}) *operand = rewritten(*operand);
-    }
-    return wrap_ ? add(std::move(made)) : id;
+    Expr expr = before_.exprs[id];
+    const CounterShape shape = flow_.of(thread_, id);
+    const bool is_field = expr.op == Op::kMod && expr.remainder == kNone;
+    const bool is_read = expr.op == Op::kVar || expr.op == Op::kWord || is_field;
+    if (is_read && shape.is_counter()) return with(with(moved(id), Op::kAdd, wrap_), Op::kMod, shape.modulus);
+    if (is_read) return moved(id);
+    for (ExprId* operand : {&expr.a, &expr.b, &expr.c}) *operand = from_start(*operand);
+    return add(std::move(expr));
   }
 
+  ExprId moved_into(ExprId id, const Type& type) {
+    const CounterShape shape = flow_.of(thread_, id);
+    if (type.high >= kLeastWideModulus - 1) {
+      const bool becomes_counter = type.wraps && is_wide_modulus(type.high + 1) && shape.counts == 1;
+      return becomes_counter ? with(moved(id), Op::kSub, wrap_) : moved(id);
+    }
+    if (type.wraps) return less_start(moved(id), shape);
+    return shape.is_counter() ? from_start(id) : moved(id);
+  }
+
+  bool has_wide_constant(ExprId id) const {
+    return before_.exprs[id].op == Op::kConst && is_wide_constant(before_.exprs[id].value);
+  }
+
+  ExprId moved(ExprId id) {
+    if (id == kNone) return id;
+    Expr expr = before_.exprs[id];
+    const bool compares = expr.op >= Op::kEq && expr.op <= Op::kGe;
+    if (compares && is_bookkeeping_) return from_start(id);
+    if (const int64_t divisor = divisor_of(before_, expr)) {
+      expr.a = moved_into(expr.a, {0, divisor - 1, true});
+    } else if (expr.op == Op::kFit || expr.op == Op::kIndex) {
+      expr.a = moved_into(expr.a, expr.op == Op::kFit ? expr.range : Type{0, expr.value - 1});
+    } else {
+      const CounterShape sum = compares || expr.op == Op::kAdd || expr.op == Op::kSub
+                                   ? flow_.sum_of(thread_, expr.a, expr.b, expr.op == Op::kAdd ? 1 : -1)
+                                   : CounterShape();
+      const bool meets_count = sum.counters != 0 && sum.counters + sum.counts == 0;
+      if (compares && sum.counters != 0 && !meets_count && !sum.is_opaque && !has_wide_constant(expr.a) &&
+          !has_wide_constant(expr.b))
+        return from_start(id);
+      for (ExprId* operand : {&expr.a, &expr.b, &expr.c}) *operand = moved(*operand);
+      if (meets_count) expr.a = less_start(expr.a, sum);
+    }
+    return add(std::move(expr));
+  }
+
+  const Program before_;
+  const CounterFlow flow_;
   Program& program_;
-  const std::optional<int64_t> wrap_;
-  const Thread* thread_ = nullptr;
-  std::set<uint32_t> counters_;  // These two are indices in Points::mods.
-  std::set<uint32_t> vetoed_;
-  size_t notifies_ = 0;  // It is 1 once some notice is known to carry a counter.
+  const int64_t wrap_;
+  uint32_t thread_ = kNone;
+  bool is_bookkeeping_ = false;
 };
 
 }  // namespace
 
+std::optional<int64_t> small_number_of(const Variant& variant, std::string_view define) {
+  const auto given = variant.defines.find(std::string(define));
+  if (given == variant.defines.end()) return {};
+  const std::optional<int64_t> number = parse_integer(given->second);
+  if (number.value_or(0) < 1 || *number >= kLeastWideModulus)
+    throw InputError(
+        fmt::format("error: -D {} must be a number from 1 to {}", define, kLeastWideModulus - 1));
+  return number;
+}
+
 void start_near_wraps(Program& program) {
-  std::optional<int64_t> wrap;
-  if (const auto define = program.variant.defines.find(std::string(kWrapDefine));
-      define != program.variant.defines.end()) {
-    wrap = parse_integer(define->second);
-    if (wrap.value_or(0) < 1 || *wrap >= kLeastWideModulus)
-      throw InputError(
-          fmt::format("error: -D {} must be a number from 1 to {}", kWrapDefine, kLeastWideModulus - 1));
+  const std::optional<int64_t> wrap = small_number_of(program.variant, kWrapDefine);
+  if (!wrap) return;
+  constexpr uint32_t kLastFabricWithOldWraps = 7;
+  if (program.variant.fabric <= std::min(kLastFabricWithOldWraps, kFabricVersion - 1)) {
+    start_near_old_wraps(program, *wrap);
+  } else {
+    MovedStart(program, *wrap).apply();
   }
-  const auto has_wide_variable = [](const Thread& thread) {
-    return std::ranges::any_of(thread.variables, is_wide, &Variable::type);
-  };
-  if (std::ranges::any_of(program.arrays, is_wide, &Array::type) ||
-      std::ranges::any_of(program.threads, has_wide_variable))
-    NearWrap(program, wrap).apply();
 }
 
 }  // namespace ringcheck::language

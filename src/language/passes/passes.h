@@ -45,8 +45,12 @@ void simplify_flow(const Program& program, Thread& thread);
 // Sets Points::Mod::is_computed. The flow must be simplified.
 void find_computed_mods(Program& program);
 
-// Sets Points::Mod::feels_wrap, and heeds kWrapDefine. The flow must be simplified. Throws InputError.
+// Of kWrapDefine or kModulusDefine, if it is given. Throws InputError.
+std::optional<int64_t> small_number_of(const Variant& variant, std::string_view define);
+
+// Heeds kWrapDefine. The flow must be simplified. Throws InputError.
 void start_near_wraps(Program& program);
+void start_near_old_wraps(Program& program, int64_t wrap);
 
 // Sets Points::Remainder::statement. The flow must be simplified.
 void place_remainders(Program& program);
