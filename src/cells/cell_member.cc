@@ -151,7 +151,8 @@ MemberStatus CellMember::status() const {
   status.disk_unsound = damages_ > kMostDamages;
   if (leader_) leader_->describe(status);
   if (outcome_) status.phase = MemberPhase::kFinished;
-  group_.add_suspects(status.suspects);
+  // The others may have gone on without it, and then answer it no more.
+  if (!setback_ || setback_->kind != Setback::kNoRoom || leader_) group_.add_suspects(status.suspects);
   return status;
 }
 

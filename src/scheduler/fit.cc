@@ -65,7 +65,8 @@ bool leave_failing_disks(State& state, JobEntry& job) {
   return found;
 }
 
-// On the same workers, since the job could not get a draining one again.
+// On the same workers, since the job could not get a draining one again. A proof by cells keeps its members
+// too, which alone have its finished laps.
 void try_once_more(State& state, JobEntry& job) {
   std::vector<MemberEntry> members = job.members;
   std::erase_if(members, [](const MemberEntry& member) { return member.leaving; });
@@ -75,6 +76,7 @@ void try_once_more(State& state, JobEntry& job) {
     while (member.worker->disk_fill() > kEmptyFill && drop_logs(state, *member.worker)) {
     }
   }
+  if (job.goes_by_cells()) return job.mark_changed();
   state.remove_members(job);
   // A proof needs far more room by levels, and may have changed over for a member that has since gone.
   for (const auto& [name, holder] : std::map(job.holders)) {

@@ -2,8 +2,9 @@
 //
 // Running out of room once proves little: a recovery may have left the group lopsided, or other jobs may have
 // taken part of its workers. So a group is too small only if the job runs out on it twice at one level, the
-// second time formed afresh on disks that were cleared for it. The job is too large once that is known of the
-// best groups that the cluster could make: see candidates.h.
+// second time formed afresh on disks that were cleared for it. A proof by cells has both tries on the same
+// members, and goes on by levels in the second. The job is too large once that is known of the best groups
+// that the cluster could make: see candidates.h.
 //
 // A try beside other jobs never counts, and its workers then take no guests. If those jobs are on a draining
 // worker, or stay for five minutes, it gives up its group until they have left.

@@ -55,7 +55,7 @@ class CellSample : public testing::Test {
  protected:
   search::MemberSetup setup{lanes_model({.lanes = 2, .padding_words = 15})};
   search::Steps steps{setup};
-  Sample sample{steps, Region()};
+  Sample sample{steps, Region(), SIZE_MAX};
   std::vector<uint64_t> state = std::vector<uint64_t>(steps.words);
 };
 

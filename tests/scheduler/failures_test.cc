@@ -221,6 +221,19 @@ class Room : public Blame {
   }
 };
 
+TEST_F(Room, AProofByCellsHasItsLastTryWithTheMembersThatHaveItsLaps) {
+  add_workers({4});
+  submit();
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching, .by = SearchBy::kCells});
+  run_for(2000);
+  const size_t starts = placed.size();
+  task().status.phase = MemberPhase::kNeedsRoom;
+  for (int turns = 0; turns < 100 && !assignment.last_try; ++turns) run_for(100);
+  EXPECT_TRUE(assignment.last_try);
+  EXPECT_EQ(placed.size(), starts);
+}
+
 TEST_F(Room, AJobThatHasFoundItsViolationTriesManyTimesAsItFitted) {
   add_workers({4});
   submit();

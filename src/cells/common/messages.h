@@ -44,6 +44,8 @@ struct Wave {
 
 struct Hello {
   bool drops_images = false;
+  // If set, it drops these pieces, which others have, and takes no spare ones until its lap ends.
+  std::optional<std::vector<PieceName>> spares;
 };
 
 // In place of Hello, from a leader that goes on with the epoch of another.
@@ -157,11 +159,13 @@ struct Stock {
 
 // The counts are since the epoch began.
 struct Report {
-  uint64_t orders = 0;         // That it has taken and carried out.
-  bool is_idle = false;        // It has nothing to send, and nothing to expand in the bands that are due.
-  uint32_t least_band = 0;     // In which it has any work.
-  double fill = 0;             // As Room::fill().
-  double copies_fill = 0;      // The part of that which its copies take.
+  uint64_t orders = 0;      // That it has taken and carried out.
+  bool is_idle = false;     // It has nothing to send, and nothing to expand in the bands that are due.
+  uint32_t least_band = 0;  // In which it has any work.
+  double fill = 0;          // As Room::fill().
+  double copies_fill = 0;   // The part of that which its copies take.
+  bool has_full_disk = false;
+  bool keeps_copies = false;
   uint32_t pinned_bands = 0;   // No lap can end below so many.
   uint32_t retired_bands = 0;  // So many have passed an audit, as far as its cells show.
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members

@@ -62,6 +62,17 @@ Base Bases::furthest_whole() const {
   return furthest;
 }
 
+std::map<MemberId, std::vector<PieceName>> Bases::spares(const Base& base) const {
+  std::map<MemberId, std::vector<PieceName>> spares;
+  for (const auto& [name, holders] : pieces_of(pieces_, base)) {
+    if (std::ranges::count(holders.members, holders.filer) == 0) continue;
+    for (const MemberId member : holders.members) {
+      if (member != holders.filer) spares[member].push_back(name);
+    }
+  }
+  return spares;
+}
+
 std::string Bases::describe(const Base& base) const {
   uint64_t pieces = 0;
   uint64_t copies = 0;

@@ -27,6 +27,8 @@ class Bases {
   bool lacks_copies(const Base& base) const;
   shard::Progress furthest_line() const { return furthest_line_; }  // Of any that it has heard of.
   Base furthest_whole() const;                                      // Its line is 0 if there is none.
+  // By member, the pieces that it only keeps, while another files them.
+  std::map<MemberId, std::vector<PieceName>> spares(const Base& base) const;
   std::string describe(const Base& base) const;
 
   // In these two the base must be whole, and all who hold pieces must have started.

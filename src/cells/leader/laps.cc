@@ -125,6 +125,7 @@ bool Leader::has_short_values() const {
 // and to put the work where no loss reaches it.
 bool Leader::should_end_early() const {
   if (totals_.is_short_of_memory && (totals_.has_many_copies || lap_->bands.shift > 0)) return true;
+  if (totals_.has_full_disk) return true;  // It has no checkpoints, and the next shortage may be its last.
   if (is_outgrown_) return true;
   if (!has_short_values()) return ranges_.has_value();
   if (std::ranges::any_of(assignment_.members, [&](MemberId member) { return lost_.contains(member); }))

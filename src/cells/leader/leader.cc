@@ -18,7 +18,6 @@ constexpr uint32_t kLeastPlotsForAMember = 7;
 constexpr uint64_t kBytesOfAMessage = 32 << 10;  // So many cost as much again.
 constexpr uint32_t kMostSurveyStates = 24'000;
 constexpr uint64_t kSurveysOfALaggard = 4;
-constexpr uint64_t kOthersPerSmall = 4;
 constexpr uint64_t kMemoryPerLoneEntry = 256;  // With no survey, one member may get a whole base at once.
 
 }  // namespace
@@ -28,9 +27,9 @@ Leader::Leader(const search::MemberSetup& setup)
 
 void Leader::assign(const Assignment& assignment) {
   const auto is_new = [&](MemberId member) { return std::ranges::count(assignment_.members, member) == 0; };
-  if (course_ == Course::kNeedsRoom &&
-      (assignment.last_try || std::ranges::any_of(assignment.members, is_new)))
-    course_ = Course::kNeedsEpoch;
+  const bool has_grown = std::ranges::any_of(assignment.members, is_new);
+  if (!std::ranges::is_permutation(assignment.members, assignment_.members)) shortage_.spares.clear();
+  if (course_ == Course::kNeedsRoom && (assignment.last_try || has_grown)) course_ = Course::kNeedsEpoch;
   assignment_ = assignment;
   std::erase_if(silent_, is_new);
   for (auto* times : {&benched_, &slow_since_, &unanswered_us_})
@@ -139,7 +138,7 @@ void Leader::regroup() {
     const auto [hand, is_new] = hands_.try_emplace(member);
     hand->second.is_leaving = is_leaving;
     if (!is_new) continue;
-    takeover_ ? order(member, *takeover_) : order(member, Hello{distrusts_images_});
+    takeover_ ? order(member, *takeover_) : order(member, Hello{distrusts_images_, spares_of(member)});
     links_->to(member, search::Lane::kControl).await(true);
   }
   if (lost.empty() || course_ == Course::kTakingStock) return;
@@ -230,6 +229,7 @@ void Leader::deal() {
 
 void Leader::begin_search() {
   deals_ = 1;
+  shortage_.spares.clear();
   begun_us_ = now_us_;
   saving_.since_us = std::exchange(unsaved_since_us_, {}).value_or(now_us_);
   course_ = Course::kSearching;
@@ -376,35 +376,11 @@ void Leader::conclude(const Base& totals) {
                   outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes, most_memory_bytes_);
 }
 
-// Levels come last, since they keep nothing of what has been done. But their shares are even, so they can fit
-// where one member's cells do not, however many others there are.
-void Leader::run_out_of_room(const std::string& why) {
-  if (setup_.config.final_progress > 0 && !std::exchange(is_tight_, true)) return start_afresh(why);
-  const bool may_grow = setup_.has_log() && !assignment_.last_try && totals_.mean_fill > kShortFill / 2;
-  note_ = fmt::format("{}, since {}", may_grow ? "waits for more members" : "goes on by levels", why);
-  course_ = may_grow ? Course::kNeedsRoom : Course::kNeedsLevels;
-}
-
-// One with so much room has run out. True if the others have far more, and it had not been spared.
-bool Leader::spare_small(uint64_t usable_bytes) {
-  std::set<MemberId> small = small_;
-  uint64_t small_bytes = 0;
-  uint64_t other_bytes = 0;
-  for (const auto& [member, hand] : hands_) {
-    const bool is_small = hand.has_answered() && hand.report.usable_bytes <= usable_bytes;
-    if (is_small) small.insert(member);
-    (is_small ? small_bytes : other_bytes) += hand.is_leaving ? 0 : hand.report.usable_bytes;
-  }
-  return other_bytes > kOthersPerSmall * small_bytes && std::exchange(small_, small) != small;
-}
-
 void Leader::suffer(const Setback& setback) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its cells, since {}", setback.what);
     outcome_ = search::alarm_outcome(setback.stops);
     course_ = Course::kEnded;
-  } else if (setback.kind == Setback::kNoRoom) {
-    run_out_of_room(setback.what);
   } else if (setback.kind == Setback::kLostCheckpoint) {
     start_afresh(setback.what);
   } else if (++failed_checks_ > search::kMostFailedChecks) {
@@ -421,9 +397,8 @@ void Leader::suffer(const Setback& setback) {
 void Leader::take(MemberId from, Report report) {
   const auto found = hands_.find(from);
   if (found == hands_.end() || !is_in_epoch()) return;
-  if (report.setback && report.setback->kind == Setback::kNoRoom &&
-      spare_small(found->second.report.usable_bytes))
-    return start_afresh(report.setback->what);
+  if (report.setback && report.setback->kind == Setback::kNoRoom)
+    return run_out_of_room(from, report.setback->what);
   if (report.setback) return suffer(*report.setback);
   if (!take_stock(from, report) || !is_in_epoch()) return;
   Hand& hand = found->second;

@@ -106,6 +106,7 @@ class Leader {
     uint32_t pinned_bands = 0;
     bool is_short_of_memory = false;
     bool has_many_copies = false;
+    bool has_full_disk = false;
     bool has_debts = false;
     uint32_t retired_bands = 0;
   };
@@ -137,10 +138,17 @@ class Leader {
     uint32_t refusals = 0;  // So many cuts in a row have lacked the image of a member that is present.
   };
 
+  // What it has tried since the last lap ended.
+  struct Shortage {
+    shard::Progress line = 0;
+    bool has_gone_back = false;
+    bool has_shed = false;
+    std::map<MemberId, std::vector<PieceName>> spares;  // To be dropped as the next epoch begins.
+  };
+
   uint64_t news_gap_us() const;
   bool is_spared(MemberId member) const;  // It gets no cells, if others can take them.
   void spare_some(std::vector<MemberId>& members) const;
-  bool spare_small(uint64_t usable_bytes);
   static std::string letter_of(const Order& order) { return search::encode(Letter(order)); }
   void send(MemberId member, const std::string& letter, bool is_awaited);
   void order(MemberId member, const Order& order, bool is_awaited = true) {
@@ -173,7 +181,6 @@ class Leader {
   bool has_all_statements() const;
   void judge_audit();
   void conclude(const Base& totals);
-  void run_out_of_room(const std::string& why);
   void suffer(const search::Setback& setback);
 
   std::map<uint64_t, Cut> cuts_on_offer() const;
@@ -202,6 +209,12 @@ class Leader {
   uint64_t states() const {
     return lap_ ? lap_->base.below.count + std::max(totals_.found, lap_->base.entries.count) : totals_.found;
   }
+
+  // These are in shortages.cc.
+  void run_out_of_room(MemberId member, const std::string& why);
+  bool can_do_without(MemberId member) const;
+  bool spare_small(uint64_t usable_bytes);
+  std::optional<std::vector<PieceName>> spares_of(MemberId member) const;  // As in Hello.
 
   // These are in laggards.cc.
   bool is_benched(MemberId member) const;
@@ -244,6 +257,7 @@ class Leader {
   uint64_t earlier_states_ = 0;               // That the last epoch had found.
   shard::Progress furthest_line_ = 0;         // Of a base that may still be whole.
   std::optional<uint64_t> unsaved_since_us_;  // As Saving::since_us, between two laps.
+  Shortage shortage_;
   std::set<MemberId> small_;
   std::map<MemberId, uint64_t> slow_since_;
   std::set<MemberId> silent_;                   // It has left these out, and not heard from them since.

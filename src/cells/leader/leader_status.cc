@@ -93,6 +93,7 @@ void Leader::add_up() {
     totals_.mean_fill += hand.report.fill / static_cast<double>(hands_.size());
     totals_.pinned_bands = std::max(totals_.pinned_bands, hand.report.pinned_bands);
     totals_.has_many_copies = totals_.has_many_copies || hand.report.copies_fill > kManyCopiesFill;
+    totals_.has_full_disk = totals_.has_full_disk || hand.report.has_full_disk;
     totals_.expanding_us += hand.report.expanding_us;
     totals_.retired_bands = std::max(totals_.retired_bands, hand.report.retired_bands);
     totals_.has_debts = totals_.has_debts || hand.report.has_debts;

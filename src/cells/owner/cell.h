@@ -33,6 +33,7 @@ struct Cell : shard::Partition {
     const std::span<uint64_t> records = reader.read(room);
     check_own_work(!records.empty() && records.size() / words <= unread(), shard::kChangedState);
     expanded += records.size() / words;
+    if (is_pinned) frontier.release_read(reader);
     return records;
   }
 

@@ -15,8 +15,11 @@ constexpr uint64_t kCellsPerSmallMemory = 12;
 // The open blocks of a cell cannot go to disk. So once there are this many, they grow in place of splitting.
 constexpr uint64_t kMemoryPerCell = 256 << 10;
 constexpr uint64_t kLeastCells = 24;
-constexpr uint64_t kMemoryPerSplitState = 256;  // A split makes all its tables in memory.
-constexpr uint64_t kRestoresPerRelief = 64;
+constexpr uint64_t kMemoryPerSplitState = 256;  // A split of more would take too long.
+// About what a split adds, in open blocks and in tables that are less full. It is left out if that is not
+// free.
+constexpr uint64_t kSplitBytes = 4 * shard::kSegmentBytes;
+constexpr uint64_t kSplitBytesPerState = 16;
 // A processor fetches only so many lines at once, and would stand still at the prefetch of any more.
 constexpr size_t kProbesAhead = 12;
 constexpr uint64_t kTurnStates = 8192;
@@ -49,6 +52,7 @@ Holdings::Holdings(const search::MemberSetup& setup, search::Steps& steps, Books
       most_cell_states_(cell_states_for(setup.config, steps.words)),
       most_cells_(std::max(kLeastCells, setup.config.memory_bytes / kMemoryPerCell)),
       most_split_states_(std::max(2 * most_cell_states_, setup.config.memory_bytes / kMemoryPerSplitState)),
+      sample_bytes_(sample_bytes(setup.config)),
       steps_(steps),
       books_(books),
       store_(store),
@@ -299,7 +303,7 @@ void Holdings::end_batch(Cell& cell, const Sums& expanded) {
 }
 
 Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done) {
-  if (++restores_ % kRestoresPerRelief == 0) store_.relieve();
+  store_.keep_up();
   return in_rounds(records, [&] {
     route(below, nullptr);
     for (size_t index = 0; index < count_; ++index) {
@@ -319,11 +323,14 @@ Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_do
   });
 }
 
-void Holdings::read(const shard::LevelStates& states, const auto& visit) const {
+void Holdings::read(shard::LevelStates& states, const auto& visit, bool uses_up) const {
   shard::LevelReader reader;
   reader.open(states);
   std::vector<uint64_t> room(kRound * steps_.words);
-  for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) visit(records);
+  for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) {
+    if (uses_up) states.release_read(reader);
+    visit(records);
+  }
 }
 
 void Holdings::read(Pile& pile, const auto& visit) const {
@@ -334,7 +341,7 @@ void Holdings::read(Pile& pile, const auto& visit) const {
 
 void Holdings::rewind(Cell& cell) {
   Tally before;
-  read(cell.frontier, [&](auto records) {
+  const auto share_out = [&](auto records) {
     in_rounds(records, [&] {
       for (const shard::Probe& probe : std::span(probes_).first(count_)) {
         if (before.count == cell.expanded) {
@@ -345,7 +352,8 @@ void Holdings::rewind(Cell& cell) {
         }
       }
     });
-  });
+  };
+  read(cell.frontier, share_out, true);
   check_own_work(before == cell.passed, shard::kChangedState);
   cell.forget_frontier();
 }
@@ -375,7 +383,7 @@ Sample Holdings::sample_of(Cell& cell, bool by_backlog) {
   choose(cell.found, cell.backlog() / places + 1);
   if (!by_backlog) choose(cell.done, cell.done.size() / places + 1);
   std::ranges::sort(chosen);
-  Sample sample(steps_, cell.region);
+  Sample sample(steps_, cell.region, sample_bytes_);
   const uint64_t most_work = steps_.work + kSampleWork;
   for (const auto& [rank, state] : chosen) {
     check_own_work(sample.add_state(state.data()), shard::kChangedState);
@@ -398,6 +406,10 @@ void Holdings::seal_logs(Node below) {
 void Holdings::split(Cell& cell, bool by_backlog) {
   store_.keep_up();
   if (cell.is_pinned || cell.states > most_split_states_) return;
+  if (store_.arena.crowded() && !store_.arena.reserve(kSplitBytes + kSplitBytesPerState * cell.states)) {
+    cell.states_at_birth = cell.states;
+    return;
+  }
   settle();
   rewind(cell);
   const Sample sample = sample_of(cell, by_backlog);
@@ -415,7 +427,7 @@ void Holdings::split(Cell& cell, bool by_backlog) {
   Sums states;
   for (std::vector<uint64_t> room(kRound * steps_.words); old->done.size() > 0;)
     states += restore(old->done.read(room), old->number, true);
-  read(old->found, [&](auto records) { states += restore(records, old->number, false); });
+  read(old->found, [&](auto records) { states += restore(records, old->number, false); }, true);
   check_own_work(states.total() == before, shard::kChangedState);
   seal_logs(old->number);
 }

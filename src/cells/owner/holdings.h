@@ -105,7 +105,7 @@ class Holdings {
   void probe(Sums* spared);  // It spares none if that is null.
   void insert(const shard::Probe& probe);
   void add_waiting(Cell& cell, const shard::Probe& probe);
-  void read(const shard::LevelStates& states, const auto& visit) const;
+  void read(shard::LevelStates& states, const auto& visit, bool uses_up = false) const;
   void read(Pile& pile, const auto& visit) const;
   std::unique_ptr<Cell> remove(Cell& cell);
   Sample sample_of(Cell& cell, bool by_backlog);
@@ -115,6 +115,7 @@ class Holdings {
   const uint64_t most_cell_states_;
   const uint64_t most_cells_;
   const uint64_t most_split_states_;
+  const size_t sample_bytes_;
   search::Steps& steps_;
   Books& books_;
   Store& store_;
@@ -131,7 +132,6 @@ class Holdings {
   std::array<std::deque<Node>, kMostBands> queues_;  // Some of their cells may be gone.
   uint64_t turn_states_ = 0;                         // That the first cell has had in its turn.
   uint64_t turns_ = 0;
-  uint64_t restores_ = 0;
   std::vector<Node> large_;
 
   // The round in hand.

@@ -59,6 +59,7 @@ void Owner::tell_own_leaves() {
 
 bool Owner::obey(const Hello& hello) {
   if (hello.drops_images) shelf_.keep_only({});
+  if (hello.spares) porter_.shed(*hello.spares);
   tell_labels();
   return true;
 }
@@ -95,7 +96,7 @@ bool Owner::obey(const SurveyOrder& order) {
   if (!survey_) {
     lap_ = order.lap;
     survey_.emplace(*setup_.model, steps_, order.lap.bands, order.band, order.band == order.lap.horizon,
-                    order.states, order.lap.base.hints.milestone);
+                    order.states, sample_bytes(setup_.config), order.lap.base.hints.milestone);
   }
   for (uint32_t states = 1; survey_->step(); ++states) {
     if (states >= setup_.config.tuning.slice_states || !has_time()) return false;
@@ -417,12 +418,22 @@ void Owner::take_a_step() {
   }
 }
 
+// Even midway, since one state can have more successors than there is memory. But orders wait for the end of
+// a batch, and peers may take none of its parcels until it has obeyed one that begins a wave or tells of a
+// loss.
+bool Owner::waits_for_peers() const {
+  const auto is_pressing = [](const Order& order) {
+    const auto* news = std::get_if<News>(&order);
+    return std::holds_alternative<SaveOrder>(order) || std::holds_alternative<Takeover>(order) ||
+           std::holds_alternative<Hello>(order) || (news != nullptr && !news->lost.empty());
+  };
+  return post_.is_backed_up() && std::ranges::none_of(orders_, is_pressing);
+}
+
 bool Owner::search() {
   const bool* yields = setup_.environment.yields_memory;
   const bool was_busy = std::exchange(is_busy_, false);
-  // Peers that it holds up by taking no parcels may in turn be taking none of its own.
-  const bool is_to_save = !orders_.empty() && std::holds_alternative<SaveOrder>(orders_.front());
-  if (!steps_.is_midway() && (!has_work() || (post_.is_backed_up() && !is_to_save))) return false;
+  if ((!steps_.is_midway() && !has_work()) || waits_for_peers()) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
   const uint64_t work_before = steps_.work;
@@ -523,6 +534,8 @@ void Owner::report() {
   for (const Tally& band : books_.expanded.of_band) report.expanded_by_band.push_back(band.count);
   report.fill = space_.fill();
   report.copies_fill = space_.copies_fill();
+  report.has_full_disk = space_.has_met_full_disk();
+  report.keeps_copies = post_.keeps();
   report.pinned_bands = holdings_.bands_up_to_last(&Cell::is_pinned);
   report.retired_bands = holdings_.bands_up_to_last(&Cell::is_retired);
   report.expanding_us = expanding_us_;

@@ -76,6 +76,7 @@ class Owner {
   void lose(const std::vector<MemberId>& members);
   bool take_parcels();
   void take_parcel(Peer& from, Wave wave, search::Reader reader);
+  bool waits_for_peers() const;
   bool search();
   void take_a_step();
   void expand();
@@ -106,11 +107,13 @@ class Owner {
   Post post_{setup_, links_, books_, store_};
   Holdings holdings_{setup_, steps_, books_, store_, post_};
   Vault& vault_;
-  Room space_{setup_, store_, post_, holdings_, vault_, [this] { return drop_images(); }};
-  Porter porter_{setup_, vault_, books_, post_, holdings_, space_};
   Pile to_file_{store_};  // These three are owed for a loss.
   Pile to_recount_{store_};
   Pile to_expand_{store_};
+  Room space_{setup_, store_, post_, holdings_, vault_, {&to_file_, &to_recount_, &to_expand_}, [this] {
+                return drop_images();
+              }};
+  Porter porter_{setup_, vault_, books_, post_, holdings_, space_};
 
   Saver saver_{shelf_, holdings_, post_, vault_};
   std::optional<Restorer> restorer_;

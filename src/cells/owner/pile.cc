@@ -7,8 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/compression.h"
-
 namespace ringcheck::cells {
 namespace {
 
@@ -63,8 +61,8 @@ void Pile::release(Page& page) {
     store_.arena.release(std::exchange(page.data, nullptr), page.bytes);
     memory_bytes_ -= page.bytes;
   } else {
-    store_.file.release(page.offset, page.disk_bytes());
-    disk_bytes_ -= page.disk_bytes();
+    store_.file.release(page.stowed.offset, page.stowed.disk_bytes());
+    disk_bytes_ -= page.stowed.disk_bytes();
   }
   bytes_ -= std::exchange(page.bytes, 0);
 }
@@ -84,6 +82,7 @@ void Pile::seal() {
 
 void Pile::take(shard::LevelStates& states) {
   for (size_t piece = 0; piece < states.pieces(); ++piece) {
+    states.release_before(piece);
     store_.run.clear();
     states.encode(piece, store_.run);
     add(store_.run, 0);
@@ -114,14 +113,10 @@ void Pile::clear() {
 void Pile::load(size_t index) const {
   const Page& page = pages_[index];
   const Page& later = pages_[std::min(index + kPagesReadAhead, pages_.size() - 1)];
-  if (later.data == nullptr) store_.file.prefetch(later.offset, later.stored);
+  if (later.data == nullptr) store_.file.prefetch(later.stowed.offset, later.stowed.stored);
   store_.page_checksum.reset();
-  store_.page.resize(page.stored);
-  store_.file.read(page.offset, store_.page);
-  shard::verify_page(store_.page, page.checksum);
-  if (page.stored < page.used) store_.page = try_expand(store_.page).value_or("");
-  check_own_work(store_.page.size() == page.used, shard::kChangedState);
-  store_.page_checksum = page.checksum;
+  store_.file.fetch(page.stowed, page.used, store_.page);
+  store_.page_checksum = page.stowed.checksum;
 }
 
 void Pile::copy(Place& at, std::span<char> out) const {
@@ -129,7 +124,7 @@ void Pile::copy(Place& at, std::span<char> out) const {
     if (at.byte == pages_[at.page].used) at = {at.page + 1, 0};
     check_own_work(at.page < pages_.size(), shard::kChangedState);
     const Page& page = pages_[at.page];
-    if (page.data == nullptr && store_.page_checksum != page.checksum) load(at.page);
+    if (page.data == nullptr && store_.page_checksum != page.stowed.checksum) load(at.page);
     const size_t count = std::min(out.size(), page.used - at.byte);
     std::memcpy(out.data(), (page.data != nullptr ? page.data : store_.page.data()) + at.byte, count);
     at.byte += count;
@@ -179,18 +174,13 @@ uint64_t Pile::spill(uint64_t bytes, bool with_last_page) {
     const bool is_small = page.bytes < shard::kLeastPageBytes;
     if (next_spilled_ + 1 == pages_.size() && (is_small || !with_last_page)) break;
     if (page.data == nullptr || is_small) continue;
-    std::string stored = compress({page.data, page.used}, kQuickCompression);
-    if (stored.size() >= page.used) stored.assign(page.data, page.used);
-    page.stored = stored.size();
-    page.checksum = shard::page_checksum(stored);
-    stored.resize(page.disk_bytes());
-    const std::optional<uint64_t> offset = store_.file.write(stored);
-    if (!offset) {
+    const std::optional<shard::Stowed> stowed = store_.file.stow({page.data, page.used});
+    if (!stowed) {
       store_.is_disk_full = true;
       break;
     }
-    page.offset = *offset;
-    disk_bytes_ += stored.size();
+    page.stowed = *stowed;
+    disk_bytes_ += stowed->disk_bytes();
     store_.arena.release(std::exchange(page.data, nullptr), page.bytes);
     moved += page.bytes;
   }

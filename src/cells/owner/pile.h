@@ -66,13 +66,9 @@ class Pile {
 
   struct Page {
     char* data = nullptr;  // Null if it is on disk.
-    uint64_t offset = 0;
-    uint64_t checksum = 0;
+    shard::Stowed stowed;
     uint32_t bytes = 0;  // 0 once it is released.
     uint32_t used = 0;
-    uint32_t stored = 0;  // Of those on disk. It is compressed if these are fewer than it uses.
-
-    size_t disk_bytes() const { return (stored + shard::kLeastPageBytes - 1) & -shard::kLeastPageBytes; }
   };
   struct Reading;
 

@@ -10,6 +10,13 @@ constexpr uint64_t kVaultsPerRoom = 3;  // The rest is for the lap that starts f
 
 }  // namespace
 
+void Porter::shed(const std::vector<PieceName>& spares) {
+  takes_spares_ = false;
+  for (const PieceName& name : spares) {
+    if (vault_.pieces.erase(name) > 0) vault_.declined.push_back(name);
+  }
+}
+
 void Porter::begin_lap(const Base& base) {
   vault_.drop_if([&](const Base& other) { return other.line <= base.line && other.id != base.id; });
   has_changed_ = true;
@@ -17,7 +24,7 @@ void Porter::begin_lap(const Base& base) {
 
 void Porter::make_piece(const Base& next, const Base& own) {
   vault_.drop_if([&](const Base& other) { return other.id != own.id && other.id != next.id; });
-  has_changed_ = true;
+  has_changed_ = takes_spares_ = true;
   room_.trim();
   Vault::Held held{{}, std::make_unique<Pile>(vault_.store)};
   for (Cell* cell : holdings_.live_cells()) {
@@ -74,7 +81,7 @@ bool Porter::send() {
 
 bool Porter::has_room_for_spares() {
   const Store& store = vault_.store;
-  return room_.make_enough() &&
+  return room_.make_enough() && takes_spares_ &&
          store.arena.used_bytes() + store.file.used_bytes() < setup_.usable_bytes() / kVaultsPerRoom;
 }
 

@@ -20,6 +20,7 @@ class Porter {
          Room& room)
       : setup_(setup), vault_(vault), books_(books), post_(post), holdings_(holdings), room_(room) {}
 
+  void shed(const std::vector<PieceName>& spares);  // As in Hello.
   void begin_lap(const Base& base);
   // Copies the states of all cells from that base's line on. `own` is the base of this lap.
   void make_piece(const Base& next, const Base& own);
@@ -61,6 +62,7 @@ class Porter {
   std::map<MemberId, std::unique_ptr<Pile>> arriving_;  // Null once it is declined.
   std::string run_;
   bool has_changed_ = true;
+  bool takes_spares_ = true;
 };
 
 }  // namespace ringcheck::cells

@@ -15,28 +15,18 @@ constexpr uint64_t kPinnedShare = 16;     // Logs are dropped for this much at a
 }  // namespace
 
 Room::Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault,
-           std::function<bool()> drop_images)
+           std::vector<Pile*> debts, std::function<bool()> drop_images)
     : setup_(setup),
       store_(store),
       post_(post),
       holdings_(holdings),
       vault_(vault),
+      debts_(std::move(debts)),
       drop_images_(std::move(drop_images)) {
-  store.relieve = [this] { relieve(); };
   store.keep_up = [this] {
     while (store_.arena.crowded() && make(setup_.now_us())) {
     }
   };
-}
-
-// Tables and the states that wait may be in use, so it leaves out step 2.
-void Room::relieve() {
-  for (bool has_freed = false; store_.arena.crowded();) {
-    const std::vector<Cell*> cells = holdings_.live_cells();
-    if (spill_piles(cells) || (store_.is_disk_full && !std::exchange(has_freed, true) && free_disk()))
-      continue;
-    if (store_.arena.can_spill || !pin_cold_cells(cells)) return;
-  }
 }
 
 bool Room::spill_piles(const std::vector<Cell*>& cells) {
@@ -44,6 +34,7 @@ bool Room::spill_piles(const std::vector<Cell*>& cells) {
   for (auto& [id, peer] : post_.peers()) std::ranges::copy(peer.copies(), std::back_inserter(piles));
   for (auto& [name, held] : vault_.pieces) piles.push_back(held.pile.get());
   for (Cell* cell : cells) piles.push_back(&cell->done);
+  std::ranges::copy(debts_, std::back_inserter(piles));
   uint64_t moved = 0;
   uint64_t left = 0;
   for (Pile* pile : piles) {

@@ -1,6 +1,6 @@
 // Decides what a member gives up when its memory is short, from the cheapest to the dearest:
 //
-//   1. The logs of its cells and its copies go to disk. Only a split, a gift or a loss reads them.
+//   1. The logs of its cells, its copies and its debts go to disk. They are seldom read.
 //   2. The states that wait go there, and then the coldest tables, as by levels.
 //   3. With the disk full too, the scratch files give back their free pages, and then the images go.
 //   4. The coldest cells drop their logs. They are then pinned to this member.
@@ -22,7 +22,7 @@ class Room {
  public:
   // `drop_images` is false if it has freed no disk.
   Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault,
-       std::function<bool()> drop_images);
+       std::vector<Pile*> debts, std::function<bool()> drop_images);
   Room(const Room&) = delete;
   Room& operator=(const Room&) = delete;
 
@@ -35,9 +35,9 @@ class Room {
   // How much is in use of what it can hold without going past step 1.
   double fill() const;
   double copies_fill() const;  // The part of that which the end of a lap would free.
+  bool has_met_full_disk() const { return has_met_full_disk_ && store_.file.exists(); }
 
  private:
-  void relieve();
   bool move_to_disk(const std::vector<Cell*>& cells);
   bool take_a_step();
   bool free_disk();
@@ -50,6 +50,7 @@ class Room {
   Post& post_;
   Holdings& holdings_;
   Vault& vault_;
+  const std::vector<Pile*> debts_;
   const std::function<bool()> drop_images_;
   bool has_met_full_disk_ = false;
   uint64_t next_try_us_ = 0;  // After a try that freed nothing,

@@ -18,7 +18,7 @@ namespace ringcheck::cells {
 struct Store {
   Store(const ShardOptions& options, size_t state_words)
       : arena(options.memory_budget_bytes, kCellsPerLargeTable * options.table_bytes),
-        file(options.scratch),
+        file(options.scratch, true),
         words(state_words) {}
 
   // A cell is split before its table is, unless it is pinned.
@@ -28,8 +28,6 @@ struct Store {
   shard::PageFile file;
   const size_t words;
   // Set by Room. Whatever takes much memory in one call of work() calls it between two runs of records.
-  std::function<void()> relieve = [] {};
-  // Likewise, where tables and the states that wait may go to disk too.
   std::function<void()> keep_up = [] {};
   // Piles compress no more pages until Room has looked at the disk again.
   bool is_disk_full = !file.exists();

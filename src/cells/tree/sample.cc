@@ -8,6 +8,8 @@
 namespace ringcheck::cells {
 namespace {
 
+constexpr size_t kSamplesPerMemory = 64;
+constexpr size_t kLeastSampleBytes = 1 << 20;
 constexpr uint32_t kMostCallsForAState = 16;
 constexpr size_t kMostStepsOfAState = 32;
 // A fork is chosen from at most so many.
@@ -50,6 +52,10 @@ void try_steps(search::Steps& steps, const uint64_t* state, const StepVisit& vis
   steps.abandon_batch();
 }
 
+size_t sample_bytes(const MemberConfig& config) {
+  return std::max<size_t>(kLeastSampleBytes, config.memory_bytes / kSamplesPerMemory);
+}
+
 bool Sample::add_state(const uint64_t* state) {
   const shard::Fingerprint fingerprint = steps_.fingerprinter.fingerprint(state);
   const Tag tag = tag_of(steps_.fingerprinter.progress(state), fingerprint);
@@ -64,7 +70,8 @@ void Sample::add_step(const uint64_t* successor, Tag tag) {
   const auto from = static_cast<uint32_t>(size() - 1);
   const bool has_many =
       taken_.size() >= kMostStepsOfAState && taken_[taken_.size() - kMostStepsOfAState].from == from;
-  if (has_many || !region_.holds(successor, tag)) return;
+  const bool is_full = taken_.size() * sizeof(Step) + flips_.size() * sizeof(uint32_t) >= most_bytes_;
+  if (has_many || is_full || !region_.holds(successor, tag)) return;
   const auto first = static_cast<uint32_t>(flips_.size());
   count_differences(state(from), successor, steps_.words, [&](uint32_t bit) { flips_.push_back(bit); });
   taken_.push_back({from, first, static_cast<uint32_t>(flips_.size()), tag});

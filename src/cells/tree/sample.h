@@ -26,9 +26,14 @@ using StepVisit = std::function<void(const uint64_t* successor, shard::Fingerpri
 // Visits the successors of a state, or only the first of them if it is very dear. No batch may be midway.
 void try_steps(search::Steps& steps, const uint64_t* state, const StepVisit& visit);
 
+// The limit of each table that only helps to choose cells. They are outside the arena, and cannot go to disk.
+size_t sample_bytes(const MemberConfig& config);
+
 class Sample {
  public:
-  Sample(const search::Steps& steps, Region region) : steps_(steps), region_(std::move(region)) {}
+  // It takes no more steps once they fill `most_bytes`.
+  Sample(const search::Steps& steps, Region region, size_t most_bytes)
+      : steps_(steps), region_(std::move(region)), most_bytes_(most_bytes) {}
 
   // False, and nothing is added, if it is outside the region.
   bool add_state(const uint64_t* state);
@@ -63,6 +68,7 @@ class Sample {
 
   const search::Steps& steps_;
   const Region region_;
+  const size_t most_bytes_;
   std::vector<uint64_t> states_;
   Tally tally_;
   std::vector<Tag> tags_;

@@ -3,7 +3,10 @@
 //
 // A narrow beam goes from the initial state through the band, which shows how many rounds that takes. A beam
 // as wide as the budget allows then starts again from a little before the band. In later laps, a scout's runs
-// go most of the way. Not thread-safe.
+// go most of the way.
+//
+// One state can have any number of successors, and the group waits for the last survey. So a survey looks at
+// only so many, and then ends with what it has. Cells are still divided as they grow. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -21,9 +24,9 @@ namespace ringcheck::cells {
 
 class Survey {
  public:
-  // With `is_horizon`, only the band's first value is surveyed.
+  // With `is_horizon`, only the band's first value is surveyed. No table takes much over `most_bytes`.
   Survey(const Model& model, search::Steps& steps, const Bands& bands, uint32_t band, bool is_horizon,
-         size_t states, const std::optional<search::Milestone>& milestone);
+         size_t states, size_t most_bytes, const std::optional<search::Milestone>& milestone);
 
   // Takes the steps of one state. False once it has ended.
   bool step();
@@ -39,12 +42,16 @@ class Survey {
   void check_seen(const uint64_t* state) const;
   void run();
   void end_round();
+  void forget_all_but_beams();
   void choose_front();
 
   search::Steps& steps_;
   const uint64_t near_;  // The wide beam starts where the narrow one first had this progress.
   const uint64_t high_;
   const size_t budget_;
+  const size_t most_seen_;
+  const size_t most_found_words_;
+  int64_t successors_left_;
   Sample sample_;
 
   std::optional<search::Runs> runs_;  // While they are under way.

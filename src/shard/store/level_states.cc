@@ -79,21 +79,19 @@ size_t LevelStates::piece_end(size_t piece) const {
   return piece + 1 < pieces() ? held_.piece_starts[piece + 1] : held_.blocks.size();
 }
 
-const char* LevelStates::load(size_t index, std::vector<char>& buffer) const {
+const char* LevelStates::load(size_t index, std::string& buffer) const {
   const Block& block = held_.blocks[index];
   if (block.data != nullptr) return block.data;
   if (index + kBlocksReadAhead < held_.blocks.size()) {
     const Block& later = held_.blocks[index + kBlocksReadAhead];
-    if (later.data == nullptr) file_->prefetch(later.offset, later.bytes);
+    if (later.data == nullptr) file_->prefetch(later.page.offset, later.page.stored);
   }
-  buffer.resize(block.bytes);
-  file_->read(block.offset, buffer);
-  verify_page(buffer, block.checksum);
+  file_->fetch(block.page, block.bytes, buffer);
   return buffer.data();
 }
 
 void LevelStates::encode(size_t piece, std::string& out) const {
-  std::vector<char> buffer;
+  std::string buffer;
   for (size_t index = held_.piece_starts[piece]; index < piece_end(piece); ++index) {
     out.append(load(index, buffer), block(index).state_bytes);
   }
@@ -105,12 +103,10 @@ uint64_t LevelStates::spill(uint64_t bytes, uint64_t kept_bytes) {
        ++index) {
     Block& block = held_.blocks[index];
     if (block.bytes < kLeastPageBytes) continue;
-    const std::span<const char> page(block.data, block.bytes);
-    const std::optional<uint64_t> offset = file_->write(page);
-    if (!offset) break;
+    const std::optional<Stowed> page = file_->stow({block.data, block.bytes});
+    if (!page) break;
     if (index + 1 == held_.blocks.size()) close_block();
-    block.offset = *offset;
-    block.checksum = page_checksum(page);
+    block.page = *page;
     arena_->release(std::exchange(block.data, nullptr), block.bytes);
     moved += block.bytes;
   }
@@ -118,15 +114,24 @@ uint64_t LevelStates::spill(uint64_t bytes, uint64_t kept_bytes) {
   return moved;
 }
 
-void LevelStates::clear() {
-  if (held_.blocks.empty()) return;
-  for (const Block& block : held_.blocks) {
+void LevelStates::release_blocks(size_t end) {
+  for (size_t& index = held_.released_blocks; index < end; ++index) {
+    Block& block = held_.blocks[index];
     if (block.data != nullptr) {
+      held_.spillable_bytes -= block.bytes >= kLeastPageBytes ? block.bytes : 0;
       arena_->release(block.data, block.bytes);
     } else {
-      file_->release(block.offset, block.bytes);
+      file_->release(block.page.offset, block.page.disk_bytes());
     }
+    held_.bytes -= std::exchange(block.bytes, 0);
   }
+}
+
+void LevelStates::release_read(const LevelReader& reader) { release_blocks(reader.block_); }
+
+void LevelStates::clear() {
+  if (held_.blocks.empty()) return;
+  release_blocks(held_.blocks.size());
   // The lists keep their capacity, since narrow levels come and go by the million.
   held_ = {.blocks = std::move(held_.blocks), .piece_starts = std::move(held_.piece_starts)};
   held_.blocks.clear();
@@ -147,7 +152,7 @@ void LevelReader::open(const LevelStates& states) {
   buffered_ = false;
   for (size_t index = block_; index < std::min(end_block_, block_ + kBlocksReadAhead); ++index) {
     const LevelStates::Block& block = states.held_.blocks[index];
-    if (block.data == nullptr) states.file_->prefetch(block.offset, block.bytes);
+    if (block.data == nullptr) states.file_->prefetch(block.page.offset, block.page.stored);
   }
 }
 

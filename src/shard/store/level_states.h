@@ -21,6 +21,8 @@ namespace ringcheck::shard {
 
 inline constexpr const char* kChangedState = "a state changed in memory while it waited";
 
+class LevelReader;
+
 // One thread at a time. The arena and the file must outlive it.
 class LevelStates {
  public:
@@ -56,6 +58,11 @@ class LevelStates {
   // moved.
   uint64_t spill(uint64_t bytes, uint64_t kept_bytes);
 
+  // These free the blocks before a piece, or those that a reader has passed, so that states which move are
+  // not held twice. The tally stays, and only what follows may be read.
+  void release_before(size_t piece) { release_blocks(held_.piece_starts[piece]); }
+  void release_read(const LevelReader& reader);
+
   void clear();
   // Moves the states of `other` here, in place of these.
   void take(LevelStates& other);
@@ -65,9 +72,8 @@ class LevelStates {
 
   struct Block {
     char* data = nullptr;  // Null if it is on disk.
-    uint64_t offset = 0;
-    uint64_t checksum = 0;
-    uint32_t bytes = 0;
+    Stowed page;
+    uint32_t bytes = 0;        // 0 once it is released.
     uint32_t state_bytes = 0;  // Set when the block is closed.
     bool starts_piece = false;
   };
@@ -81,6 +87,7 @@ class LevelStates {
     std::vector<size_t> piece_starts;
     size_t piece_bytes = 0;  // Of the last piece's blocks.
     size_t first_in_memory = 0;
+    size_t released_blocks = 0;
     uint64_t bytes = 0;
     uint64_t spillable_bytes = 0;
   };
@@ -89,9 +96,10 @@ class LevelStates {
   size_t next_block_bytes() const;
   void add_block(bool starts_piece);
   void close_block();
+  void release_blocks(size_t end);
   Block block(size_t index) const;
   size_t piece_end(size_t piece) const;
-  const char* load(size_t index, std::vector<char>& buffer) const;
+  const char* load(size_t index, std::string& buffer) const;
 
   Held held_;
   size_t state_words_;
@@ -111,12 +119,14 @@ class LevelReader {
   std::span<uint64_t> read(std::span<uint64_t> room);
 
  private:
+  friend class LevelStates;
+
   const LevelStates* states_ = nullptr;
   size_t block_ = 0;
   size_t end_block_ = 0;
   size_t byte_ = 0;        // In the block.
   bool buffered_ = false;  // The block has been read from disk.
-  std::vector<char> buffer_;
+  std::string buffer_;
   std::vector<uint64_t> previous_;
 };
 

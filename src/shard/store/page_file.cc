@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "base/compression.h"
+#include "base/failed_check.h"
 #include "shard/shard.h"
 
 namespace ringcheck::shard {
@@ -37,7 +39,35 @@ std::optional<uint64_t> PageFile::write(std::span<const char> page) {
   return offset;
 }
 
+std::optional<Stowed> PageFile::stow(std::string_view bytes) {
+  if (scratch_ == nullptr || has_compressed_in_vain_) return std::nullopt;
+  std::string buffer;
+  if (compresses_ && bytes.size() > kLeastPageBytes) {
+    buffer = compress(bytes, kQuickCompression);
+    if (buffer.size() < bytes.size()) bytes = buffer;
+  }
+  Stowed page{.checksum = page_checksum(bytes), .stored = static_cast<uint32_t>(bytes.size())};
+  if (page.stored < page.disk_bytes()) {
+    buffer = std::string(bytes).append(page.disk_bytes() - page.stored, '\0');
+    bytes = buffer;
+  }
+  const std::optional<uint64_t> offset = write(bytes);
+  has_compressed_in_vain_ = compresses_ && !offset;
+  if (!offset) return std::nullopt;
+  page.offset = *offset;
+  return page;
+}
+
+void PageFile::fetch(const Stowed& page, size_t bytes, std::string& out) const {
+  out.resize(page.stored);
+  read(page.offset, out);
+  verify_page(out, page.checksum);
+  if (page.stored < bytes) out = try_expand(out).value_or("");
+  check_own_work(out.size() == bytes, "a page of states changed in memory");
+}
+
 void PageFile::release(uint64_t offset, size_t bytes) {
+  has_compressed_in_vain_ = false;
   block_offset_.reset();
   of_size(free_, bytes).push(offset);
   used_bytes_ -= bytes;

@@ -12,6 +12,8 @@
 #include <optional>
 #include <queue>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/scratch.h"
@@ -23,17 +25,34 @@ inline constexpr size_t kLeastPageBytes = 4 << 10;
 
 uint64_t page_checksum(std::span<const char> bytes);
 
+// Some bytes that PageFile::stow() has put on disk. They are compressed if it stored fewer than it was given.
+struct Stowed {
+  uint64_t offset = 0;
+  uint64_t checksum = 0;
+  uint32_t stored = 0;
+
+  size_t disk_bytes() const { return (stored + kLeastPageBytes - 1) & -kLeastPageBytes; }
+};
+
 class PageFile {
  public:
   // With no scratch, it is always full.
-  explicit PageFile(Scratch* scratch) : scratch_(scratch) {}
+  explicit PageFile(Scratch* scratch, bool compresses = false) : scratch_(scratch), compresses_(compresses) {}
+
+  // Up to kSegmentBytes, in a page of their own. Nothing if the disk is full.
+  std::optional<Stowed> stow(std::string_view bytes);
+  // Gives back the `bytes` that were stowed. Throws ScratchError if they cannot be read or are damaged.
+  void fetch(const Stowed& page, size_t bytes, std::string& out) const;
 
   // A page is a multiple of kLeastPageBytes, up to kSegmentBytes. Gives its offset, or nothing if the disk
   // is full.
   std::optional<uint64_t> write(std::span<const char> page);
   // A full disk can take milliseconds to refuse a write. So once the file could not grow by a page, it asks
   // only for smaller ones until this is called.
-  void forget_refusals() { refused_bytes_ = SIZE_MAX; }
+  void forget_refusals() {
+    refused_bytes_ = SIZE_MAX;
+    has_compressed_in_vain_ = false;
+  }
   void release(uint64_t offset, size_t bytes);
   // Gives the room of the released pages back, for other files and for pages of other sizes. False if it gave
   // none.
@@ -57,6 +76,8 @@ class PageFile {
   static FreePages& of_size(BySize& pages, size_t bytes) { return pages[bytes / kLeastPageBytes - 1]; }
 
   Scratch* scratch_;
+  bool compresses_;
+  bool has_compressed_in_vain_ = false;  // It does so no more until there may be room.
   std::unique_ptr<ScratchFile> file_;
   uint64_t end_ = 0;
   size_t refused_bytes_ = SIZE_MAX;
