@@ -22,6 +22,15 @@ struct StatusOptions : JobOptions {
   bool all = false;
 };
 
+JobList list_briefly(Client& client, const std::string& filters, uint64_t limit) {
+  try {
+    return list_jobs(client, filters + "&brief=true", limit);
+  } catch (const ApiError& error) {
+    if (error.code != "bad_request") throw;
+    return list_jobs(client, filters, limit);  // 0.4.0 does not know that parameter.
+  }
+}
+
 void list_newest(Client& client, const StatusOptions& options) {
   std::string filters;
   for (const auto& [name, value] : options.filters) {
@@ -29,7 +38,7 @@ void list_newest(Client& client, const StatusOptions& options) {
   }
   const uint64_t usual = options.show.json ? kListedAsJson : kListedInTable;
   const uint64_t limit = options.all ? UINT64_MAX : options.limit > 0 ? options.limit : usual;
-  const JobList list = list_jobs(client, options.show.json ? filters : filters + "&brief=true", limit);
+  const JobList list = (options.show.json ? list_jobs : list_briefly)(client, filters, limit);
   if (options.show.json) {
     for (const nlohmann::json& job : list.jobs) print_output(json_line(job) + '\n');
   } else {

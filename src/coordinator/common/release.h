@@ -11,7 +11,7 @@ using Release = std::array<int, 3>;
 const Release& own_release();
 
 // Coordinators from this release on can be upgraded one at a time. The stores of all releases open.
-inline constexpr Release kOldestPeer = {0, 6, 0};
+inline constexpr Release kOldestPeer = {0, 4, 0};
 
 // Of an entry of the job log that names no release.
 inline constexpr Release kUnnamedRelease = {0, 4, 0};

@@ -1,6 +1,8 @@
 // A message is one frame of JSON. The caller sends {"to", "from", "process", "call", "request", "timeout_ms"}
 // and gets one message back, any number of times. If the call is "etcd", the link instead becomes a pipe to
 // that member's etcd. A message with "who" is answered with {"process"}, whoever sends it.
+//
+// Releases before 0.6.0 name no process, and ignore "who". Only the pipes of 0.5.0 have "from".
 #include "coordinator/link/peer_port.h"
 
 #include <netinet/tcp.h>
@@ -31,6 +33,7 @@ constexpr size_t kPipeBytes = 64 << 10;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
 constexpr int kProbeIntervalS = 1;
+constexpr uint64_t kUnnamedProcess = 0;
 constexpr uint64_t kNoProcess = UINT64_MAX;
 constexpr std::string_view kDisowned = "disowned";  // In place of an answer. It is not JSON.
 
@@ -269,18 +272,23 @@ class PeerPort::Impl {
       const PeerLink link = co_await open(member, kGreetingTimeout);
       co_await send_message(*link, text);
       const std::string answer = co_await receive_message(*link);
-      processes_.at(member) = json::parse(answer).at("process");
+      processes_.at(member) = json::parse(answer).value("process", kUnnamedProcess);
     } catch (const net::LinkError& error) {
       spdlog::debug("cannot ask who coordinator {} is: {}", member, error.what());
     }
   }
 
   awaitable<bool> recognise(int from, uint64_t process) {
-    if (from != index_ && !is_recognised(from, process)) co_await ask_who_is(from);
+    for (int member = 0; member < kCoordinatorCount && !is_recognised(from, process); ++member) {
+      if (member != index_ && (member == from || from == kAnyPeer)) co_await ask_who_is(member);
+    }
     co_return is_recognised(from, process);
   }
 
-  bool is_recognised(int member, uint64_t process) const { return processes_.at(member) == process; }
+  bool is_recognised(int member, uint64_t process) const {
+    return member == kAnyPeer ? std::ranges::count(processes_, process) > 0
+                              : processes_.at(member) == process;
+  }
 
   PipeGuard guard_of(int member, uint64_t process) const {
     return [this, member, process] {
@@ -308,8 +316,8 @@ class PeerPort::Impl {
     const auto link = std::make_shared<net::Link>(std::move(socket), tls_);
     link->expire_after(kGreetingTimeout);
     co_await link->accept(lobby_);
-    int from = index_;
-    uint64_t process = kNoProcess;
+    int from = kAnyPeer;
+    uint64_t process = kUnnamedProcess;
     for (;;) {
       json message = json::parse(co_await receive_message(*link));
       if (message.at("to") != index_) co_return;
@@ -318,8 +326,8 @@ class PeerPort::Impl {
         co_await send_message(*link, answer);
         continue;
       }
-      from = message.at("from");
-      process = message.at("process");
+      from = message.value("from", message.at("call") == "gate" ? 0 : kAnyPeer);  // Only 0 runs rounds.
+      process = message.value("process", kUnnamedProcess);
       link->expire_after(kIdleTimeout);
       if (const bool is_member = co_await recognise(from, process); !is_member) {
         if (message.at("call") == "etcd") co_return;
