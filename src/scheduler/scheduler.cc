@@ -41,8 +41,12 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     const std::string identity = identity_of(saved.spec);
     state_.add_job(saved.spec);
     JobEntry& job = state_.jobs.at(saved.spec.id);
-    // Another build searches other states.
-    job.note = note.identity == identity ? std::move(note) : lasting_part(std::move(note));
+    // Another build searches other states, so the job starts again, with all of its time.
+    if (note.identity != identity) {
+      note = lasting_part(std::move(note));
+      note.spent_ms = 0;
+    }
+    job.note = std::move(note);
     job.note.identity = identity;
     job.saved_names = job.note.searched_by.size();
     job.saved_recoveries = job.note.recoveries;

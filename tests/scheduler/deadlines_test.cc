@@ -1,6 +1,7 @@
 // Limits on time, and jobs that have no end.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "base/service_limits.h"
@@ -56,6 +57,21 @@ TEST_F(Deadlines, TheTimeOutlastsTheSchedulerAndAllWorkers) {
   run_for(10'000);
   EXPECT_EQ(explained(), Cause::kNone);
   run_for(8000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, TheTimeOfASearchThatAnUpgradeDiscardsIsGivenBack) {
+  add_workers({4});
+  submit({.max_ms = 60'000});
+  run_for(50'000);
+  nlohmann::json of_another_build = nlohmann::json::parse(note);
+  of_another_build.at("identity") = "other";
+  note = of_another_build.dump();
+  reports[1] = {};
+  change_scheduler();
+  run_for(55'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(10'000);
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
