@@ -15,6 +15,7 @@
 
 #include <unordered_map>
 
+#include "cycles/lineage.h"
 #include "cycles/region.h"
 #include "cycles/store.h"
 
@@ -259,19 +260,16 @@ std::vector<StepId> path_to(Steps& steps, shard::Fingerprint state, const Limits
   const size_t words = steps.model.state_words();
   const shard::Fingerprinter hasher(words, steps.model.progress_fields());
   Store store(words, limits.memory_bytes, limits.scratch);
-  std::deque<uint32_t> parents;
-  std::deque<StepId> last_steps;
+  Lineage lineage(limits.scratch);
   bool is_there = false;
-  const auto meet = [&](const uint64_t* successor, uint32_t parent, StepId step) {
+  const auto meet = [&](const uint64_t* successor, uint64_t parent, StepId step) {
     const Store::Name name{hasher.fingerprint(successor), hasher.progress(successor)};
     if (is_there || !store.enter(successor, name)) return;
-    if (parents.size() == UINT32_MAX) throw std::bad_alloc();
-    parents.push_back(parent);
-    last_steps.push_back(step);
+    lineage.add(parent, step);
     is_there = name.fingerprint == state;
   };
   meet(steps.initial_state().data(), 0, 0);
-  uint32_t expanded = 0;
+  uint64_t expanded = 0;
   while (!is_there) {
     const std::span<const uint64_t> batch = store.entered.pop();
     check_own_work(!batch.empty(), "no path leads to a cycle that was found");
@@ -281,13 +279,10 @@ std::vector<StepId> path_to(Steps& steps, shard::Fingerprint state, const Limits
                      meet(&successors[each * words], expanded + taken[each].record, taken[each].step);
                  });
     expanded += batch.size() / words;
-    store.tidy(parents.size() * (sizeof(uint32_t) + sizeof(StepId)));
-    if (limits.progress) limits.progress(parents.size());
+    store.tidy(lineage.bytes());
+    if (limits.progress) limits.progress(lineage.size());
   }
-  std::vector<StepId> path;
-  for (size_t at = parents.size() - 1; at != 0; at = parents[at]) path.push_back(last_steps[at]);
-  std::ranges::reverse(path);
-  return path;
+  return lineage.path_to_last();
 }
 
 }  // namespace ringcheck::cycles

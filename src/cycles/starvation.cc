@@ -78,11 +78,12 @@ class Finder {
 
   // False if the cycle is not fair in literal steps.
   bool ends_with(Reductions reductions, Steps& steps, const Searched& searched) {
+    release_spare_memory();
     std::vector<StepId> path;
     try {
       path = path_to(steps, searched.start, counting_on());
     } catch (const std::bad_alloc&) {
-      return found_.lacks_room = true;
+      return found_.lacks_room = found_.lacks_path = true;
     }
     std::optional<Trace> trace = search_cycles_along(program_, reductions, path, searched.cycle);
     if (trace && why_misnumbered(program_, *trace).empty()) found_.outcome.trace = std::move(trace);

@@ -14,6 +14,7 @@ struct Starvation {
   CycleOutcome outcome;
   By by = kMoves;  // The last that was needed.
   bool lacks_room = false;
+  bool lacks_path = false;  // It has met a cycle, and the room that it lacks is for the way there.
 };
 
 // With `has_no_hang`, the caller knows that no state of the program is `stuck`. A violation only ends its

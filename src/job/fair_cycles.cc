@@ -92,7 +92,8 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
       if (needs.empty()) return starved_in(*searched, raised, *found.trace);
     } else if (starvation.lacks_room) {
       return left_open(Cause::kNoRoom,
-                       fmt::format("it ran out of memory{} at {} states",
+                       fmt::format("it {}ran out of memory{} at {} states",
+                                   starvation.lacks_path ? "found one, but on the way there " : "",
                                    request.room.disk_bytes == 0 ? "" : " and disk", found.states));
     } else if (!found.saw_all) {
       return left_open(Cause::kStateLimit, fmt::format("it passed its limit at {} states", found.states));

@@ -106,6 +106,23 @@ TEST(NativeCycles, ThePathToACycleHeedsTheMemoryAndTellsItsProgress) {
   EXPECT_GT(told, 1000);
 }
 
+// The search forgets the states of each lap, so it is only the way back that could outgrow the memory.
+TEST(NativeCycles, TheWayToALateCycleGoesToDisk) {
+  const Program program =
+      build_program({{{"test.ring", R"(fabric { cpu = sc; } host h { mem x: 0..299; } stream laps: 400;
+    service p on h {
+      for (n in 1..400) { var v: 0..299 = any(0, 299); x = v; deliver(laps, n); assert(x == v); x = 0; }
+      loop { choose { when (true) { x = 1; } when (true) { fair progress; } } } })"}},
+                     {}});
+  constexpr uint64_t kMemoryBytes = 3 << 20;
+  EXPECT_TRUE(cycles::find_starvation(program, {}, false, {.memory_bytes = kMemoryBytes}).lacks_path);
+  DiskQuota quota(uint64_t{1} << 30);
+  const auto scratch = scratch_in(testing::TempDir(), quota);
+  const Starvation found =
+      cycles::find_starvation(program, {}, false, {.memory_bytes = kMemoryBytes, .scratch = scratch.get()});
+  EXPECT_TRUE(found.outcome.trace.has_value());
+}
+
 TEST(NativeCycles, TheLimitOnStatesEndsTheSearch) {
   uint64_t told = 0;
   const Starvation found =
