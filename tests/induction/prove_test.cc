@@ -4,6 +4,7 @@
 
 #include "base/interruption.h"
 #include "induction/logic/effort.h"
+#include "induction/mapping/run_mapping.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "support/expectations.h"
@@ -254,6 +255,19 @@ TEST(Induction, RefusesACallThatOnlyALateReceiveHides) {
   const std::string file = in_source("tests/litmus/late-receive-hides-a-poll.ring");
   EXPECT_THAT(prove(build_program(load_variant(file, {})), {.heeds_random_runs = false}).why,
               HasSubstr("a call that another thread sees only behind stores"));
+}
+
+// One move has 256^4 sequences of choices.
+TEST(Induction, GivesUpARunWhoseMappingHasTooManyChoices) {
+  const Program program = build_program({{{"test.ring", R"(fabric { } host a { mem sum: 0..1020; }
+    process p on a { var total: 0..1020; var pick: 0..255;
+      pick = any(0, 255); total += pick; pick = any(0, 255); total += pick;
+      pick = any(0, 255); total += pick; pick = any(0, 255); sum = total + pick; })"}},
+                                         {}});
+  Effort effort(UINT64_MAX);
+  const TermPool pool(effort);
+  const Fabric fabric(program);
+  EXPECT_EQ(map_run(translate(program, {}, effort), random_run(fabric, 1)).kind, MappedRun::kUndecided);
 }
 
 TEST(Induction, ProvesThatEachGoalOfAnEndlessRingStaysWithinReach) {

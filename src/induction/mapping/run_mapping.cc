@@ -11,6 +11,9 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr size_t kMostMappedStates = 30'000;
+constexpr uint64_t kMostTurns = 300'000;  // Of the odometer, in the mapping of one run.
+
+class TooManyChoices : public std::exception {};
 
 // Gives each sequence of choices in turn.
 class Odometer {
@@ -20,21 +23,23 @@ class Odometer {
     return digits_[used_++].first;
   }
 
-  // Whether `attempt` is true for some sequence.
+  // Whether `attempt` is true for some sequence. Throws TooManyChoices.
   bool any(const auto& attempt) {
     digits_.clear();
-    do {
+    for (;;) {
       used_ = 0;
       if (attempt()) return true;
       while (!digits_.empty() && digits_.back().first == digits_.back().second) digits_.pop_back();
-      if (!digits_.empty()) ++digits_.back().first;
-    } while (!digits_.empty());
-    return false;
+      if (digits_.empty()) return false;
+      if (++turns_ > kMostTurns) throw TooManyChoices();
+      ++digits_.back().first;
+    }
   }
 
  private:
   std::vector<std::pair<uint64_t, uint64_t>> digits_;  // Each with its last value.
   size_t used_ = 0;
+  uint64_t turns_ = 0;
 };
 
 class Mapping {
@@ -193,8 +198,10 @@ class Mapping {
 
 }  // namespace
 
-MappedRun map_run(const Translation& translation, const LiteralRun& run) {
+MappedRun map_run(const Translation& translation, const LiteralRun& run) try {
   return Mapping(translation, run).search();
+} catch (const TooManyChoices&) {
+  return {MappedRun::kUndecided};
 }
 
 }  // namespace ringcheck::induction
