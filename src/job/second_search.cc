@@ -3,18 +3,30 @@
 #include <map>
 
 #include "job/default_bounds.h"
+#include "job/replay.h"
 #include "language/length/length.h"
 #include "reference/checker/second_search.h"
 
 namespace ringcheck {
 namespace {
 
+// The job may have done without late receives, so these get half of the work. They cannot have it all, since
+// they lack the runs in which a receive would take the last place of a store buffer.
 bool is_overturned(JobVerdict& safe, const Program& fixed, uint32_t shares) {
-  const std::optional<Trace> trace = search_literally(fixed, shares);
-  if (!trace) return false;
-  safe.fall_back_on(violated_in(fixed, *trace), write_trace(*trace));
-  safe.violations[0].raised = raised_in(fixed, safe.raised);
-  return true;
+  const auto overturns = [&](const Program& program, const Trace& trace, Bounds raised) {
+    safe.fall_back_on(violated_in(program, trace), write_trace(trace));
+    raised.merge(raised_in(fixed, safe.raised));
+    safe.violations[0].raised = std::move(raised);
+    return true;
+  };
+  const Bounds late = all_late_receives(fixed);
+  const bool has_late = !late.empty() && can_be_searched(fixed, late);
+  shares *= has_late ? 2 : 1;
+  if (const std::optional<Trace> trace = search_literally(fixed, shares)) return overturns(fixed, *trace, {});
+  if (!has_late) return false;
+  const Program with_late = with_bounds(fixed, late);
+  const std::optional<Trace> trace = search_literally(with_late, shares);
+  return trace && needs_of_trace(fixed, with_late, *trace).empty() && overturns(with_late, *trace, late);
 }
 
 }  // namespace

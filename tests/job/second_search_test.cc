@@ -48,6 +48,23 @@ TEST(SecondSearch, FindsADeepHangInRandomRuns) {
   expect_overturned(second_opinion(kBusyCounters + waiter), "stuck");
 }
 
+// Literal steps drown in the orders of the threads, and few random runs guess all picks.
+TEST(SecondSearch, FindsANeedleInMergedSteps) {
+  expect_overturned(second_opinion(R"(fabric { } host h { } host g { mem x[4]: bool; } qp q[i in 4]: h <-> g;
+    service busy[i in 4] on h { write(q[i], g.x[i], true); poll(q[i]); }
+    process p on h { for (n in 1..24) { var pick: 0..1 = any(0, 1); if (pick != n % 2) { return; } } assert(false); })"),
+                    "assertion");
+}
+
+TEST(SecondSearch, HasLateReceivesThoughTheJobHadNone) {
+  const Variant variant =
+      load_variant(RINGCHECK_SOURCE_DIR "/tests/litmus/late-receive-hides-a-poll.ring", {});
+  const Result result = second_opinion(variant.files[0].text);
+  expect_overturned(result, "final");
+  EXPECT_THAT(nlohmann::json::parse(result.json).at("violation").at("with").get<std::string>(),
+              testing::HasSubstr("late_receives.inbox=1"));
+}
+
 TEST(SecondSearch, TriesTheEndsOfAWideChoice) {
   expect_overturned(second_opinion(R"(fabric { } host h { }
     process p on h { var x: 0..9999999 = any(0, 9999999); assert(x != 9999999); })"),

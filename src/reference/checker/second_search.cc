@@ -5,6 +5,7 @@
 
 #include "reference/checker/checker.h"
 #include "reference/checker/literal_runs.h"
+#include "reference/merged/merged.h"
 #include "reference/trace/numbering.h"
 
 namespace ringcheck {
@@ -26,24 +27,25 @@ class WorkSpent : public InputError {
   WorkSpent() : InputError("its work is spent") {}
 };
 
-// Literal steps that count their work. They throw WorkSpent rather than pass the budget.
+// Steps that count their work. They throw WorkSpent rather than pass the budget.
 class MeteredSteps final : public Semantics {
  public:
-  MeteredSteps(const Program& program, uint64_t budget)
-      : literal_(literal_semantics(program)),
+  MeteredSteps(const Program& program, std::unique_ptr<Semantics> steps, uint64_t budget)
+      : steps_(std::move(steps)),
         work_of_state_(program.invariants.empty() ? 0 : kWorkOfTerm * program.exprs.size()),
         meter_(budget) {}
 
-  const Fabric& fabric() const override { return literal_->fabric(); }
+  const Fabric& fabric() const override { return steps_->fabric(); }
   void start(Observer* /*observer*/, const TransitionVisitor& visit) const override {
-    literal_->start(&meter_, visit);
+    steps_->start(&meter_, visit);
   }
-  bool quiet(const State& state) const override { return literal_->quiet(state); }
+  void key(const State& state, std::string& bytes) const override { steps_->key(state, bytes); }
+  bool quiet(const State& state) const override { return steps_->quiet(state); }
 
   void expand(const State& state, Observer* /*observer*/, const TransitionVisitor& visit) const override {
     if (has_wide_choice(fabric(), state)) throw WorkSpent();
     const uint64_t work = work_of_step(state);
-    literal_->expand(state, &meter_, [&](const Transition& transition) {
+    steps_->expand(state, &meter_, [&](const Transition& transition) {
       charge(work);
       visit(transition);
     });
@@ -70,7 +72,7 @@ class MeteredSteps final : public Semantics {
     uint64_t work = 0;
   };
 
-  std::unique_ptr<Semantics> literal_;
+  std::unique_ptr<Semantics> steps_;
   uint64_t work_of_state_;
   mutable Meter meter_;
   mutable std::string bytes_;
@@ -112,7 +114,7 @@ class WeightedChooser {
 };
 
 std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work) {
-  const MeteredSteps steps(program, work);
+  const MeteredSteps steps(program, literal_semantics(program), work);
   ProgressSearch progress(steps);
   State start;
   steps.fabric().start(start);
@@ -133,18 +135,22 @@ std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work)
   return {};
 }
 
+ReferenceResult first_levels(const Program& program, std::unique_ptr<Semantics> steps, uint64_t work) try {
+  return check_reference(MeteredSteps(program, std::move(steps), work), {.numbered = true});
+} catch (const WorkSpent&) {
+  return {.verdict = ReferenceResult::kIncomplete};  // Even the way to the first state is too long.
+}
+
 }  // namespace
 
 std::optional<Trace> search_literally(const Program& program, uint32_t shares) {
-  ReferenceResult found;
-  try {
-    found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares), {.numbered = true});
-  } catch (const WorkSpent&) {
-    return {};  // Even the way to the first state is too long.
-  }
-  if (!found.traces.empty()) return found.traces[0];
-  if (found.verdict == ReferenceResult::kSafe) return {};
-  return trace_of_random_runs(program, kRandomRunsWork / shares);
+  const uint64_t work = kBreadthFirstWork / shares;
+  ReferenceResult found = first_levels(program, literal_semantics(program), work);
+  if (found.traces.empty() && (found.verdict == ReferenceResult::kSafe || found.states == 0)) return {};
+  if (found.traces.empty())
+    found =
+        first_levels(program, merged_semantics(program, kSmallSteps.without(Reduction::kDeadValues)), work);
+  return found.traces.empty() ? trace_of_random_runs(program, kRandomRunsWork / shares) : found.traces[0];
 }
 
 }  // namespace ringcheck
