@@ -113,7 +113,7 @@ std::string request_body(const json& body) {
 
 Client::Client(const ClientOptions& options)
     : cluster_(cluster_of(options)),
-      token_(cluster_.token()),
+      token_(options.token.empty() ? cluster_.token() : options.token),
       bookmark_(bookmark_path(options.cluster, cluster_)),
       tls_(options.plain_http || is_local(cluster_) ? nullptr : net::tls_of_client(cluster_)),
       patience_s_(options.patience_s),

@@ -19,6 +19,7 @@ struct ClientOptions {
   std::string cluster;      // The path of cluster.json.
   double patience_s = 0;    // How long to go on trying when no coordinator serves; 0 for the defaults.
   bool plain_http = false;  // Send the token unencrypted, even off loopback.
+  std::string token{};      // In place of the user's.
 };
 
 // A request that was refused, or that no coordinator served. what() is ready to print.

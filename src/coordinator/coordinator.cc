@@ -11,6 +11,7 @@
 #include "base/build_id.h"
 #include "coordinator/api/api.h"
 #include "coordinator/api/issued_certificate.h"
+#include "coordinator/common/home.h"
 #include "coordinator/common/restart.h"
 #include "coordinator/common/zone.h"
 #include "coordinator/gate/gatekeeper.h"
@@ -66,6 +67,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   const CoordinatorAddress& address = cluster.coordinators.at(options.index);
 
   const Folder folder(options.dir, options.index);
+  note_cluster_file(folder.path(), options.cluster_file);
   settle_rebuild(folder);
   require_own_store(folder.data(), options.index);
   EtcdProcess process(options.etcd, folder, options.index);

@@ -105,6 +105,41 @@ def test_a_backup_whose_log_is_cut_short_is_not_restored(cluster, has_database):
     assert not serves_unless(cluster, 0, "all three disks are damaged or empty")
 
 
+def test_the_restore_that_such_a_refusal_names_may_come_between_two_starts(cluster):
+    """`up` stops its nodes if they refuse."""
+    save_job(cluster, 1, 0, 2)
+    cluster.down()
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+    data = folder(cluster, 1) / "etcd"
+    (data / "high-water").unlink()
+    shutil.rmtree(data / "member" / "snap")
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    for _ in range(2):  # The word that came before the warning does not strike later.
+        start(cluster, *COORDINATORS)
+        message = refusal(cluster, 0, "no telling how many of its last jobs are gone")
+        cluster.kill(*COORDINATORS)
+    obey(cluster, message)
+    start(cluster, *COORDINATORS)
+    await_restore(cluster)
+
+
+@pytest.mark.parametrize("has_mark", [True, False])
+def test_the_operator_is_told_of_a_backup_that_lacks_only_its_mark(cluster, has_mark):
+    job = save_job(cluster, 1, 0, 2)
+    cluster.down()
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+    if not has_mark:
+        (folder(cluster, 1) / "etcd" / "high-water").unlink()
+    start(cluster, *COORDINATORS)
+    said = [refusal(cluster, 0, "ringcheck restore")]
+    said.append(cluster.run("restore", "--dir", folder(cluster, 1)).stderr)
+    assert ["may lack its last jobs" in " ".join(text.split()) for text in said] == [not has_mark] * 2
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+
+
 def test_a_backup_is_not_vouched_for_by_a_peer_that_missed_a_rejoin(cluster, tmp_path):
     cluster.stop(2)
     back_up(cluster, 2, tmp_path / "backup")
@@ -242,7 +277,8 @@ def test_a_backup_of_the_word_to_restore_is_no_word(cluster, tmp_path):
 
 def test_a_restore_that_waited_voids_what_was_made_meanwhile(cluster):
     cluster.stop(0)
-    subprocess.run([RINGCHECK, "restore", "--dir", folder(cluster, 0)], check=True)  # It names no cluster.
+    (folder(cluster, 0) / "home").unlink()  # So it knows no cluster to ask.
+    subprocess.run([RINGCHECK, "restore", "--dir", folder(cluster, 0)], check=True)
     ada = cluster.run("token", "ada").stdout.strip()
     lost = save_job(cluster, 1, 2)
     cluster.call(1, "/revoke", {"user": "ada"})
@@ -261,6 +297,21 @@ def test_a_restore_beside_two_that_work_never_takes_effect(cluster):
     assert "has no effect" in cluster.run("restore", "--dir", folder(cluster, 0)).stdout
     cluster.kill(1, 2)
     start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+
+
+def test_nor_does_one_that_is_given_no_cluster_or_no_good_token(cluster, tmp_path):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.stop(0)
+    cluster.await_ready(1, 2)
+    restore = "restore", "--dir", folder(cluster, 0)
+    assert "has no effect" in subprocess.check_output([RINGCHECK, *restore], text=True)
+    assert "has no effect" in cluster.run(*restore, token="void").stdout
+    without_keys = shutil.copy(cluster.file, tmp_path)
+    for token in "void", None:
+        assert cluster.run(*restore, "--cluster", without_keys, token=token).returncode == 2
+    assert not (folder(cluster, 0) / "restore").exists()
+    start(cluster, 0)
     assert_everyone_has(cluster, job)
 
 

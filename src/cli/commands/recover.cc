@@ -11,10 +11,13 @@
 #include "cli/local_cluster.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
+#include "coordinator/api/access.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/folder.h"
+#include "coordinator/common/home.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/common/word.h"
+#include "coordinator/etcd/high_water.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -87,32 +90,56 @@ Action define_rejoin(CLI::App& app) {
   };
 }
 
-// Asks each coordinator once. A stopped one cannot tell later whether the other two were working now.
-bool is_seen_to_serve(ClientOptions options) {
+// A coordinator's host has the key, but need have no token. Empty if this user cannot read the key.
+std::string passing_token(const ClusterFile& cluster) try {
+  constexpr int64_t kLifetimeMs = 3'600'000;
+  const int64_t now_ms = coordinator::unix_time_ms();
+  return coordinator::make_token(cluster.coordinator_key(),
+                                 {"restore", coordinator::Role::kReader, now_ms, now_ms + kLifetimeMs});
+} catch (const InputError&) {
+  return {};
+}
+
+// Asks each coordinator once. A stopped one cannot tell later whether the other two were working now. Throws
+// if a cluster is known, but this user cannot ask it.
+bool is_seen_to_serve(ClientOptions options, const std::filesystem::path& dir) {
+  if (const auto noted = coordinator::noted_cluster_file(dir); options.cluster.empty() && exists(noted))
+    options.cluster = noted;
+  if (options.cluster.empty()) {
+    print_note("No cluster is named, so nobody was asked whether the other coordinators work.");
+    return false;
+  }
   options.patience_s = std::max(options.patience_s, 0.001);
+  options.token = passing_token(read_cluster_file(options.cluster));
   try {
     Client(options).get_bytes("/jobs?limit=1");
     return true;
-  } catch (const ApiError&) {
-    return false;
-  } catch (const InputError& error) {
-    print_note(fmt::format("{}\nSo nobody was asked whether the other coordinators work.", error.what()));
-    return false;
+  } catch (const ApiError& error) {
+    if (error.code == "unreachable") return false;
+    throw InputError(
+        fmt::format("Nothing is restored, since the cluster of {} may be working: {}\nRun this as a "
+                    "user who may read its coordinator.key.",
+                    options.cluster, error.what()));
   }
 }
 
 Action define_restore(CLI::App& app) {
   app.footer(
-      "It has no effect if DIR's coordinator serves, if the cluster that --cluster names does, or if another "
-      "disk holds more. Otherwise it voids all tokens, even if the disks are sound. Jobs that this disk "
-      "lacks "
-      "are lost.");
+      "It has no effect if the cluster serves, or if another disk holds more. It asks the cluster that DIR "
+      "last "
+      "ran in, or that of --cluster. Otherwise it voids all tokens, even if the disks are sound. Jobs that "
+      "this "
+      "disk lacks are lost.");
   auto options = std::make_shared<ClientOptions>();
   const auto dir = add_folder_option(app);
   add_client_options(app, *options);
   return [dir, options] {
     require_job_store(*dir);
-    const bool is_needless = is_seen_to_serve(*options);
+    const bool lacks_its_mark =
+        coordinator::HighWater(std::filesystem::path(*dir) / coordinator::Folder::kDataName)
+            .on_disk()
+            .entries == 0;
+    const bool is_needless = is_seen_to_serve(*options, *dir);
     const bool taken = !is_needless && leave_word(*dir, coordinator::kRestoreFile);
     const std::string refusal =
         is_needless ? coordinator::kNeedlessRestore
@@ -121,6 +148,7 @@ Action define_restore(CLI::App& app) {
       print_output(printable(refusal) + ".\n");
       return ExitStatus::kOk;
     }
+    if (lacks_its_mark) print_note(std::string(coordinator::kLacksItsMark) + ".");
     print_output(fmt::format(
         "{}If it takes effect, this disk refills the two others. Job ids then jump ahead, and "
         "every token made until then is void:\n"

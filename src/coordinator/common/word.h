@@ -22,6 +22,11 @@ inline constexpr const char* kNeedlessRestore =
     "`restore` has no effect and voids no token, since the coordinators run without it. If two disks went "
     "back in time, stop all three, empty two folders, and run it on the third";
 
+inline constexpr const char* kLacksItsMark =
+    "That disk lacks its mark, etcd/high-water, as a copy that broke off can. So it may lack its last jobs "
+    "too: "
+    "look for another backup first";
+
 void give_word(const std::filesystem::path& file);
 
 // When the word was given. Nothing, if there is no such file, or it is a copy or cannot be read.

@@ -506,12 +506,23 @@ void Gatekeeper::compare(const WalReport& log, const std::vector<LogPosition>& w
   self_.usable_length = (history.unsettled.empty() ? history.saved : history.unsettled[0]).length;
   self_.held_entries = history.entries.size() - 1;
   self_.can_rebuild = self_.disk.damaged && self_.held_entries > 0;
-  // Without its mark, nothing shows how much a disk lacks. The operator must have been told that.
-  if (self_.can_rebuild && status().vouched == 0 &&
-      time_of_word_ms(folder_.path() / kRestoreFile) == early_word_ms_)
-    self_.restore_ms = 0;
+  if (self_.can_rebuild && status().vouched == 0) warn_of_lost_mark();
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
                        [&](LogPosition entry) { return history.lacks(entry); });
+}
+
+// Without its mark, nothing shows how much a damaged disk lacks. The refusal that follows says so, and only a
+// `restore` from then on counts, also if it comes between two starts.
+void Gatekeeper::warn_of_lost_mark() {
+  const fs::path warned = folder_.data() / "warned";
+  const fs::path word = folder_.path() / kRestoreFile;
+  if (time_of_word_ms(warned)) return;
+  if (early_word_ms_ && time_of_word_ms(word) == early_word_ms_) {
+    spdlog::warn("`restore` must be given again. {}", kLacksItsMark);
+    self_.restore_ms = 0;
+    fs::remove(word);
+  }
+  give_word(warned);
 }
 
 // What this disk has seen of the others, and all that this process has read, are of the history that ends

@@ -80,6 +80,7 @@ class Gatekeeper {
   const History& read_job_log(const WalReport& log, bool is_lost);
   void name_last_entries(const WalReport& log, bool is_lost);
   void compare(const WalReport& log, const std::vector<LogPosition>& wanted, bool is_lost);
+  void warn_of_lost_mark();
   void give_way(const GateOrder& order);
   void move_data_to(const std::filesystem::path& aside);
   void rebuild(const GateOrder& order);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/common/word.h"
 #include "coordinator/gate/gate_json.h"
 #include "net/secrets.h"
 
@@ -181,7 +182,8 @@ std::string Peers::advice_to_restore(int source) const {
   if (source != kNoMember) {
     return "; two disks are damaged or empty, or were put back from a copy or an image, so bring one back, "
            "or give up the jobs that only they held with " +
-           command("restore", source);
+           command("restore", source) +
+           (status(source).vouched == 0 ? std::string(". ") + kLacksItsMark : "");
   }
   return "; all three disks are damaged or empty, so put a sound backup on one. A store that gave way to a "
          "later disk is in etcd.damaged, and can be renamed to etcd";
