@@ -6,6 +6,8 @@ namespace ringcheck {
 
 // A value is the whole text, the first in a container, or follows a comma. An empty container counts twice.
 std::optional<std::string> json_excess(std::string_view text, size_t max_depth, size_t max_values) {
+  // The parser would take it for the end of the text.
+  if (text.find('\0') != std::string_view::npos) return "holds a NUL byte";
   size_t depth = 0;
   size_t values = 1;
   bool quoted = false;

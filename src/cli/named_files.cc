@@ -24,6 +24,7 @@ using FileId = std::pair<dev_t, ino_t>;
 
 std::map<FileId, std::string> inputs;  // Each with why it is needed.
 std::map<std::string, fs::path> outputs;
+std::set<const CLI::Option*> output_options;  // Of all commands.
 
 // Only a regular file has one. A device or a pipe takes any number of outputs, and can be read only once.
 std::optional<FileId> id_of_file(const fs::path& path) {
@@ -90,10 +91,16 @@ void note_input(const std::string& option, const fs::path& path) {
 
 }  // namespace
 
+void add_output_option(CLI::App& app, const std::string& name, std::string& path, const std::string& help,
+                       const char* type) {
+  output_options.insert(app.add_option(name, path, help)->type_name(type));
+}
+
 void note_named_files(const CLI::App& command) {
-  for (const std::string output : {"--trace-out", "--html", "--junit"}) {
-    const std::vector<std::string> paths = values_of(command, output);
-    if (paths.empty()) continue;
+  for (const CLI::Option* option : command.get_options()) {
+    const std::vector<std::string>& paths = option->results();
+    if (paths.empty() || !output_options.contains(option)) continue;
+    const std::string output = option->get_name();
     for (const auto& [other, path] : outputs) {
       if (is_one_file(paths.back(), path)) throw CLI::ValidationError(output, other + " names the same file");
     }

@@ -8,6 +8,10 @@
 
 namespace ringcheck::cli {
 
+// Declares an option that names a file to write, or with `type` "FOLDER" a folder to write in.
+void add_output_option(CLI::App& app, const std::string& name, std::string& path, const std::string& help,
+                       const char* type = "FILE");
+
 // Call it once, before the command runs. Throws CLI::ValidationError if an output is also another of its
 // files.
 void note_named_files(const CLI::App& command);

@@ -1,14 +1,20 @@
-// More room only adds runs. So a run with the default bounds stands. Where there is none, each default bound
-// that made a step wait is raised, and receives may come late. A search that has stalled does not wait for
-// its end with that, since its "no run" could not stand.
+// The fast search takes merged steps and knows no sequence numbers. So its run counts only if it is a real
+// one, and its "no run" only if no violation cut a step short. Otherwise literal steps decide.
+//
+// A default bound that a run rests on is raised. Where there is no run, so is each that made a step wait, and
+// receives may come late. A search that has stalled does not wait for its end with that, since its "no run"
+// could not stand.
 #include "conform/conform.h"
 
 #include <fmt/core.h>
 
 #include "base/error.h"
 #include "compiler/pull/spell_out.h"
+#include "conform/literal_search.h"
+#include "job/replay.h"
 #include "language/faults.h"
 #include "reference/merged/merged.h"
+#include "reference/trace/trace.h"
 
 namespace ringcheck::conform {
 namespace {
@@ -17,6 +23,7 @@ constexpr uint16_t kFirstWidth = 24;
 constexpr uint16_t kFirstLoggedValues = 64;
 constexpr uint16_t kMostLoggedValues = 16'384;
 constexpr int kGrowth = 4;
+constexpr uint64_t kStatesToGoFurther = 2'000;
 
 Reductions first_reductions() {
   Reductions reductions = for_moves({}).without(Reduction::kDeadValues);
@@ -26,62 +33,99 @@ Reductions first_reductions() {
   return reductions;
 }
 
-// Follows a path on the reference checker, with nothing of the search that found it.
-class Confirmation {
- public:
-  Confirmation(const Program& program, Reductions reductions, const Logs& logs)
-      : merged_(merged_semantics(program, reductions)), logs_(logs), positions_(program.threads.size()) {
-    fabric_.start(state_);
-    merged_->start(nullptr, [&](const Transition& start) { pass(start); });
-  }
+std::vector<Step> literal_steps(const compiler::NativeModel& model, std::span<const StepId> path) {
+  const auto merged = merged_semantics(model.program, model.options.reductions);
+  TraceMaker maker(*merged);
+  spell_out(model, path, ViolationKind::kAssertion, std::ref(maker));
+  return std::move(maker).without_violation().steps();
+}
 
-  void follow(std::span<const StepId> steps) {
-    for (const StepId id : steps)
-      merged_->follow(State(state_), id, [&](const Transition& step) { pass(step); });
-  }
-
-  bool has_all_events() const {
-    for (uint32_t thread = 0; thread < positions_.size(); ++thread) {
-      if (positions_[thread] != logs_.of(thread).size()) return false;
-    }
-    return true;
-  }
-
-  FaultCounts faults() const {
-    FaultCounts fired{};
-    std::ranges::transform(budgets_of(fabric_.program()), budgets_of(state_), fired.begin(), std::minus());
-    return fired;
-  }
-
- private:
-  void pass(const Transition& merged) {
-    for (const Step step : merged.steps) {
-      if (has_failed_) return;
-      const std::optional<LoggedEvent> event = logged_event(fabric_, state_, step);
-      if (event && positions_[step.actor] < logs_.of(step.actor).size() && logs_.cover(step.actor, *event)) {
-        has_failed_ = !matches(logs_.of(step.actor)[positions_[step.actor]].event, *event);
-        positions_[step.actor] += has_failed_ ? 0 : 1;
-      }
-      has_failed_ |= !fabric_.apply(state_, step).ok();
-    }
-  }
-
-  const std::unique_ptr<Semantics> merged_;
-  const Fabric& fabric_ = merged_->fabric();
-  const Logs& logs_;
-  State state_;
-  Positions positions_;
-  bool has_failed_ = false;
+struct Confirmed {
+  size_t steps = 0;  // Up to the last event.
+  FaultCounts faults{};
 };
 
-Answer confirmed(const compiler::NativeModel& model, const Logs& logs, Searched found) {
-  Confirmation run(model.program, model.options.reductions, logs);
-  spell_out(model, found.path, ViolationKind::kAssertion,
-            [&](std::span<const StepId> steps, bool) { run.follow(steps); });
-  if (!run.has_all_events())
-    return {.reason = "the reference checker rejects the run that was found, which is a bug in ringcheck",
-            .searched = std::move(found)};
-  return {.kind = Answer::kConforms, .searched = std::move(found), .faults = run.faults()};
+// Follows the steps on the reference checker, with nothing of the search that found them. Nothing, if they
+// lack an event.
+std::optional<Confirmed> confirm(const Program& program, const Logs& logs, std::span<const Step> steps) {
+  const Fabric fabric(program);
+  State state;
+  Positions positions(program.threads.size());
+  Confirmed run;
+  for (bool goes_on = fabric.start(state).ok(); total_of(positions) < logs.size(); ++run.steps) {
+    if (!goes_on || run.steps == steps.size()) return {};
+    const Step step = steps[run.steps];
+    if (!fabric.enabled(state, step) || pass_event(fabric, logs, state, step, positions)) return {};
+    goes_on = fabric.apply(state, step).ok();
+  }
+  std::ranges::transform(budgets_of(program), budgets_of(state), run.faults.begin(), std::minus());
+  return run;
+}
+
+// What a search on one program has come to.
+struct Judged {
+  Searched found;
+  std::optional<Confirmed> run;  // If it is explained.
+  std::optional<Unreal> unreal;
+};
+
+Judged judge_steps(const Program& written, const Program& searched, const Logs& logs, Searched found,
+                   std::vector<Step> steps) {
+  if (found.end != Searched::kExplained) return {std::move(found)};
+  const std::optional<Confirmed> run = confirm(searched, logs, steps);
+  if (!run) return {std::move(found)};
+  steps.resize(run->steps);
+  const Trace trace{.opening = std::move(steps)};
+  const auto has_events = [&](const Program& other) {
+    return confirm(other, logs, trace.opening).has_value();
+  };
+  return {std::move(found), run, why_unreal(written, searched, trace, has_events)};
+}
+
+// Merged steps stop all threads at the first wrong event of one. Literal steps take the others further.
+void take_further(Searched& found, Searched literal) {
+  if (!std::ranges::equal(literal.furthest, found.furthest, std::greater_equal())) return;
+  std::erase_if(found.alternatives, [&](const Alternative& other) {
+    return literal.furthest[other.thread] != found.furthest[other.thread];
+  });
+  for (Alternative& other : literal.alternatives) keep_alternative(found, std::move(other));
+  std::erase_if(found.suspects,
+                [&](uint32_t thread) { return std::ranges::count(literal.suspects, thread) == 0; });
+  found.furthest = std::move(literal.furthest);
+}
+
+Judged search_and_judge(const Program& written, const compiler::NativeModel& model, const Logs& logs,
+                        const Watcher& goes_on, const GivesUp& gives_up) {
+  Searched fast{.was_cut_short = true};
+  std::vector<Step> steps;
+  if (!model.initial_violation()) {
+    fast = search(model, logs, goes_on, gives_up);
+    if (fast.end != Searched::kExplained && (fast.end != Searched::kNoRun || gives_up(fast.reached)))
+      return {std::move(fast)};
+    steps = literal_steps(model, fast.path);
+    Judged judged = judge_steps(written, model.program, logs, fast, steps);
+    if (fast.end == Searched::kExplained && (!judged.unreal || judged.unreal->misnumbered.empty()))
+      return judged;
+  }
+  const bool is_decided = fast.end == Searched::kNoRun && !fast.was_cut_short;
+  uint64_t expanded = 0;
+  Searched literal = search_literally(model.program, logs, steps, [&](uint64_t states, uint64_t events) {
+    return is_decided ? ++expanded < kStatesToGoFurther : goes_on(fast.states + states, events);
+  });
+  if (is_decided && literal.end != Searched::kExplained) {
+    take_further(fast, std::move(literal));
+    return {std::move(fast)};
+  }
+  literal.states += fast.states;
+  return judge_steps(written, model.program, logs, std::move(literal), std::move(steps));
+}
+
+// What a variant owes has no bearing on which runs it has, but turns reductions off.
+Program without_duties(Program program) {
+  program.invariants.clear();
+  program.finals.clear();
+  for (ProgressGoal& goal : program.goals) goal.is_watched = false;
+  return program;
 }
 
 // The logs may cut off each run before it comes to a refusal, which is how a job learns that it needs late
@@ -94,22 +138,31 @@ Needs needs_after(const Program& written, const Program& searched, const std::ve
   return needs;
 }
 
+std::string why_undecided(const Program& written, const std::optional<Unreal>& unreal) {
+  if (!unreal) return "the reference checker rejects the run that was found, which is a bug in ringcheck";
+  return unreal->misnumbered.empty() ? undecided_by(written, unreal->needs)
+                                     : "no sequence numbers allow the run that was found";
+}
+
 }  // namespace
 
 Answer hold_against(const Program& written, const Logs& logs, const Watcher& goes_on) {
   Reductions reductions = first_reductions();
   for (Bounds raised;;) {
-    const compiler::NativeModel model(with_bounds(written, raised), {reductions}, {});
-    if (model.initial_violation())
-      throw InputError(
-          "error: every run of the variant begins with a violation, which `ringcheck check` shows");
+    const compiler::NativeModel model(without_duties(with_bounds(written, raised)), {reductions}, {});
     const auto more_room = [&](const std::vector<bool>& reached) {
       const Needs needs = needs_after(written, model.program, reached);
       return needs.empty() ? raised : raise_bounds(written, raised, needs).value_or(raised);
     };
-    Searched found =
-        search(model, logs, goes_on, [&](const auto& reached) { return more_room(reached) != raised; });
-    if (found.end == Searched::kExplained) return confirmed(model, logs, std::move(found));
+    auto [found, run, unreal] = search_and_judge(
+        written, model, logs, goes_on, [&](const auto& reached) { return more_room(reached) != raised; });
+    if (run && !unreal)
+      return {.kind = Answer::kConforms, .searched = std::move(found), .faults = run->faults};
+    if (found.end == Searched::kExplained) {
+      const Bounds larger = unreal ? raise_bounds(written, raised, unreal->needs).value_or(raised) : raised;
+      if (std::exchange(raised, larger) != larger) continue;
+      return {.reason = why_undecided(written, unreal), .searched = std::move(found)};
+    }
     if (found.end == Searched::kStopped) return {.searched = std::move(found)};
     if (found.end == Searched::kTooNarrow) {
       for (uint16_t& width : reductions.widths.entries)

@@ -137,6 +137,12 @@ void Logs::check_names(const LoggedEvent& event) const {
   require_among(event.thread, "thread", program_.threads, &Thread::name);
   require_among(event.qp, "queue pair", program_.queue_pairs, &QueuePair::name);
   require_among(event.stream, "stream", program_.streams, &Stream::name);
+  // A wrong index is a departure, and left to the search.
+  for (const std::optional<std::string>& word : {event.remote, event.local}) {
+    if (word)
+      require_among(family_of(*word), "word", program_.arrays,
+                    [](const Array& array) { return family_of(array.name); });
+  }
   require_among(event.verb, "verb", kVerbs, [](Verb verb) { return name_of(verb); });
   require_among(event.status, "status", std::array{kOk, kRetryExceeded, kFlushed, kRnrExceeded, kAccess},
                 [](Status status) { return name_of(status); });
@@ -184,7 +190,9 @@ std::vector<std::string> Logs::uncovered() const {
     const std::string& name = std::get<std::string>(ability);
     const std::string& own = program_.threads[thread].name;
     const auto is_logged = [&](const Topic& topic) {
-      return std::get<uint32_t>(topic) == thread && std::get<std::string>(topic) == family_of(name);
+      const auto& [its_thread, its_kind, subject] = topic;
+      const bool is_alike = (its_kind == LoggedEvent::kDelivery) == (kind == LoggedEvent::kDelivery);
+      return its_thread == thread && is_alike && (subject.empty() || subject == family_of(name));
     };
     std::string phrase =
         entries_[thread].empty()

@@ -5,9 +5,10 @@
 // "No run" rests on the reductions that preserve Preserved::kMoves, less dead values, which would blank what
 // is logged. Each run has a path on which each thread makes the same moves with the same outcomes, and
 // perhaps some more. Those are eager or following steps, which the thread would take next in any run. So if
-// one is not the log's next event, no run has that event there. If one is a violation, the path ends early,
-// and the answer names it. Nothing is asked of the order of different threads' events, which reductions
-// change.
+// one is not the log's next event, no run has that event there. None is an `abort`, or
+// an event of a thread that a crash starts anew: see merge/plan.cc. If one is a violation, the path ends
+// early, and "no run" does not stand. Nothing is asked of the order of different threads' events, which
+// reductions change.
 #include "conform/search.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -20,7 +21,6 @@
 namespace ringcheck::conform {
 namespace {
 
-constexpr int64_t kEventsPerFault = 8;  // A run must explain so many more to go before one with a fault less.
 constexpr size_t kMostAlternatives = 64;
 constexpr uint64_t kStatesToOptimise = 2'000'000;  // That can take as long as half a million.
 constexpr uint64_t kStatesOfAStall = 100'000;
@@ -61,6 +61,9 @@ class LogSearch {
         if (gives_up(reached())) found_.end = Searched::kStalled;
       }
     }
+    for (Link link = last_link_; link.parent != kNone; link = links_[link.parent])
+      found_.path.push_back(link.step);
+    std::ranges::reverse(found_.path);
     found_.states = links_.size();
     found_.reached = reached();
     return std::move(found_);
@@ -85,6 +88,7 @@ class LogSearch {
       for (size_t index = 0; index < part.origins.size() && found_.end == Searched::kNoRun; ++index)
         meet(part.records.subspan(index * words_, words_), from.point, from.rank.second,
              part.origins[index].step);
+      found_.was_cut_short |= !part.findings.empty();
       if (!part.findings.empty() && from.point.positions == found_.furthest)
         found_.violation = part.findings.front().kind;
     });
@@ -104,10 +108,14 @@ class LogSearch {
       found_.alternatives.clear();
       found_.violation.reset();
       best = from;
+      last_link_ = {parent, step};
       stalled_from_ = links_.size();
     }
-    if (positions == ends_) return finish(parent, step);
-    if (other) return positions == found_.furthest ? keep(*std::move(other)) : void();
+    if (positions == ends_) {
+      found_.end = Searched::kExplained;
+      return;
+    }
+    if (other) return positions == found_.furthest ? keep_alternative(found_, *std::move(other)) : void();
     key_.resize(words_);
     std::ranges::transform(state, mask_, key_.begin(),
                            [](uint64_t word, uint64_t mask) { return word & ~mask; });
@@ -148,20 +156,6 @@ class LogSearch {
     return {};
   }
 
-  void keep(Alternative other) {
-    const std::string line = json_line(other.event);
-    const auto is_same = [&](const Alternative& kept) { return json_line(kept.event) == line; };
-    if (found_.alternatives.size() < kMostAlternatives && std::ranges::none_of(found_.alternatives, is_same))
-      found_.alternatives.push_back(std::move(other));
-  }
-
-  void finish(uint32_t parent, StepId step) {
-    found_.end = Searched::kExplained;
-    for (Link link{parent, step}; link.parent != kNone; link = links_[link.parent])
-      found_.path.push_back(link.step);
-    std::ranges::reverse(found_.path);
-  }
-
   const compiler::NativeModel& model_;
   const Logs& logs_;
   const Positions ends_;
@@ -171,6 +165,7 @@ class LogSearch {
   std::vector<uint64_t> mask_;  // Of the model's log.
 
   Searched found_;
+  Link last_link_;             // Of the furthest run.
   uint64_t stalled_from_ = 0;  // The states when a run last got further, or the search did not give up.
   boost::unordered_flat_set<std::pair<uint64_t, uint32_t>> seen_;
   std::deque<Link> links_;
@@ -202,6 +197,13 @@ std::vector<uint32_t> suspects_at(const Point& best, const Positions& furthest, 
 }
 
 }  // namespace
+
+void keep_alternative(Searched& found, Alternative other) {
+  const std::string line = json_line(other.event);
+  const auto is_same = [&](const Alternative& kept) { return json_line(kept.event) == line; };
+  if (found.alternatives.size() < kMostAlternatives && std::ranges::none_of(found.alternatives, is_same))
+    found.alternatives.push_back(std::move(other));
+}
 
 Searched search(const compiler::NativeModel& model, const Logs& logs, const Watcher& goes_on,
                 const GivesUp& gives_up) {

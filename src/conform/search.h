@@ -24,7 +24,8 @@ struct Alternative {
 struct Searched {
   enum End : uint8_t { kExplained, kNoRun, kStalled, kStopped, kTooNarrow, kLogIsFull } end = kNoRun;
   uint64_t states = 0;
-  std::vector<StepId> path;  // If it is explained.
+  std::vector<StepId> path;    // Of the fast search, to `furthest`.
+  bool was_cut_short = false;  // A violation ended one of its steps, whose events it could not read.
   std::vector<bool> reached;
 
   // Of a run that explains most.
@@ -33,6 +34,12 @@ struct Searched {
   std::optional<ViolationKind> violation;  // That a step from there meets.
   std::vector<uint32_t> suspects;          // The threads with events left. The likeliest cause is first.
 };
+
+// Adds it to those of the search, unless it has the same one or enough.
+void keep_alternative(Searched& found, Alternative other);
+
+// A run must explain so many more events to go before one with a fault less.
+inline constexpr int64_t kEventsPerFault = 8;
 
 // It is told the states and the most events explained so far, and gives false to end the search.
 using Watcher = std::function<bool(uint64_t states, uint64_t events)>;

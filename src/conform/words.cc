@@ -73,8 +73,8 @@ std::string answer_text(const Program& program, const Logs& logs, const Answer& 
     const std::string& place = stop_of(logs, searched, searched.suspects.front()).place;
     text =
         answer.kind == Answer::kDiffers
-            ? fmt::format("differs at {}: no run of {} has more than {} of the {} events.\n", place, file,
-                          total_of(searched.furthest), logs.size())
+            ? fmt::format("differs at {}: no run of {} has all {} events. The best that was found has {}.\n",
+                          place, file, logs.size(), total_of(searched.furthest))
             : fmt::format("incomplete: {}. The best run so far has {} of the {} events, and stops at {}.\n",
                           answer.reason, total_of(searched.furthest), logs.size(), place);
     text += departure_text(program, logs, searched);

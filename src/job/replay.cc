@@ -74,21 +74,23 @@ Program with_most_of(const Program& searched, Bounds bounds) {
 }
 
 // The trace may have a notice take a receive that a `recv` had given back behind buffered stores.
-Bounds late_recvs_it_defies(const Program& searched, const Trace& trace) {
+Bounds late_recvs_it_defies(const Program& searched, const Trace& trace, const StillShows& shows) {
   Bounds late = all_late_recvs(searched);
   if (late.empty()) return late;
   Program exact = searched;
   for (Thread& thread : exact.threads)
     std::ranges::copy(thread.prompt_receives, std::back_inserter(thread.buffered_calls));
-  return replays_on(exact, trace) ? Bounds() : late;
+  return (shows ? shows(exact) : replays_on(exact, trace)) ? Bounds() : late;
 }
 
-Bounds notices_it_rests_on(const Program& written, const Program& searched, const Trace& trace) {
+Bounds notices_it_rests_on(const Program& written, const Program& searched, const Trace& trace,
+                           const StillShows& shows) {
   Bounds now = waiting_notices(written, searched);
   if (now.empty()) return now;
   const Program roomy = with_most_of(searched, now);
-  const bool stands = trace.violation.kind == ViolationKind::kStuck ? last_state(roomy, trace).has_value()
-                                                                    : replays_on(roomy, trace);
+  const bool stands = shows                                           ? shows(roomy)
+                      : trace.violation.kind == ViolationKind::kStuck ? last_state(roomy, trace).has_value()
+                                                                      : replays_on(roomy, trace);
   return stands ? Bounds() : now;
 }
 
@@ -272,10 +274,10 @@ Replayed rejected_for(const std::exception& error) {
 }
 
 Replayed judge_trace(const Program& written, const Program& searched, const Trace& trace) {
-  if (std::string why = why_misnumbered(searched, trace); !why.empty())
-    return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
-  if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
-    return {.needs = std::move(needs)};
+  if (std::optional<Unreal> unreal = why_unreal(written, searched, trace)) {
+    if (unreal->misnumbered.empty()) return {.needs = std::move(unreal->needs)};
+    return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(unreal->misnumbered)};
+  }
   std::string file = write_trace(trace);
   if (file.size() > kMaxTraceBytes)
     return {.cause = Cause::kNoTrace,
@@ -285,12 +287,22 @@ Replayed judge_trace(const Program& written, const Program& searched, const Trac
 
 }  // namespace
 
-Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
-  if (Bounds late = late_recvs_it_defies(searched, trace); !late.empty())
+Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace,
+                     const StillShows& shows) {
+  if (Bounds late = late_recvs_it_defies(searched, trace, shows); !late.empty())
     return {.late_receives = std::move(late)};
-  if (Bounds notices = notices_it_rests_on(written, searched, trace); !notices.empty())
+  if (Bounds notices = notices_it_rests_on(written, searched, trace, shows); !notices.empty())
     return {.waiting = std::move(notices)};
-  return trace.violation.kind == ViolationKind::kStuck ? needs_of_hang(written, searched, trace) : Needs();
+  const bool is_hang = !shows && trace.violation.kind == ViolationKind::kStuck;
+  return is_hang ? needs_of_hang(written, searched, trace) : Needs();
+}
+
+std::optional<Unreal> why_unreal(const Program& written, const Program& searched, const Trace& trace,
+                                 const StillShows& shows) {
+  if (std::string why = why_misnumbered(searched, trace); !why.empty())
+    return Unreal{.misnumbered = std::move(why)};
+  Needs needs = needs_of_trace(written, searched, trace, shows);
+  return needs.empty() ? std::nullopt : std::optional(Unreal{.needs = std::move(needs)});
 }
 
 Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,

@@ -3,6 +3,8 @@
 // a hang. Thread-safe.
 #pragma once
 
+#include <functional>
+
 #include "job/default_bounds.h"
 #include "merge/reductions.h"
 
@@ -20,7 +22,21 @@ struct Replayed {
 Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
                       const FoundViolation& found);
 
-// What may have caused the violation in a trace of `searched`. It stands if that is nothing.
-Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace);
+// Whether a run still shows what it is shown for, on that program with other bounds.
+using StillShows = std::function<bool(const Program&)>;
+
+// What may have caused the violation in a trace of `searched`, or with `shows`, what that asks for. It stands
+// if that is nothing.
+Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace,
+                     const StillShows& shows = {});
+
+struct Unreal {
+  std::string misnumbered;  // As why_misnumbered() gives it.
+  Needs needs;
+};
+
+// Nothing, if a trace of `searched` is a real run of `written`. No command shows or counts any other.
+std::optional<Unreal> why_unreal(const Program& written, const Program& searched, const Trace& trace,
+                                 const StillShows& shows = {});
 
 }  // namespace ringcheck

@@ -3,28 +3,37 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "job/replay.h"
 #include "reference/merged/merged.h"
+#include "reference/stuck/fault_free.h"
+#include "reference/stuck/progress_search.h"
 #include "reference/trace/logged_event.h"
-#include "reference/trace/numbering.h"
 #include "report/words.h"
 
 namespace ringcheck {
 namespace {
 
-// Gives false if no step reaches the point.
+constexpr uint64_t kStatesToJudgeAHang = 20'000;
+constexpr uint64_t kStepsToRest = 100'000;
+
+// Gives false if no step reaches the point, or one before it cannot be taken.
 bool cut_at(const Fabric& fabric, uint32_t point, Trace& trace) {
   Coverage reached(fabric.program());
   State state;
+  bool goes_on = true;
   const auto is_there = [&](const Outcome& outcome) -> bool {
-    if (outcome.ok()) fabric.observe(state, reached);
+    goes_on = outcome.ok();
+    if (goes_on) fabric.observe(state, reached);
     return reached.flags[point];
   };
   bool has_come = is_there(fabric.start(state, &reached));
   const auto cut = [&](std::vector<Step>& steps) {
     size_t taken = 0;
-    while (!has_come && taken < steps.size())
+    while (!has_come && goes_on && taken < steps.size() && fabric.enabled(state, steps[taken]))
       has_come = is_there(fabric.apply(state, steps[taken++], &reached));
+    goes_on = goes_on && taken == steps.size();
     steps.resize(taken);
   };
   cut(trace.opening);
@@ -32,6 +41,84 @@ bool cut_at(const Fabric& fabric, uint32_t point, Trace& trace) {
   std::erase(trace.groups, std::vector<Step>());
   return has_come;
 }
+
+// Judges each state of a run as a search does. Random runs that have an aim ask for no `final` and no hang.
+class RunJudge {
+ public:
+  explicit RunJudge(const Semantics& semantics) : fabric_(semantics.fabric()), progress_(semantics) {}
+
+  // The trace of the violation that the run meets, if any.
+  std::optional<Trace> violation_in(const Trace& trace) {
+    if (passes(fabric_.start(state_)) && trace.each_step([&](Step step) { return takes(step); }) &&
+        fabric_.done(state_))
+      come_to_rest();
+    // From the last, since the way on from a state is mostly by a later one.
+    for (const auto& [steps, bytes] : std::views::reverse(quiet_states_)) {
+      if (met_) break;
+      decode(bytes, state_);
+      const auto run_serves = [&](uint32_t goal) {
+        return makes_progress(std::span(taken_).subspan(steps), goal);
+      };
+      if (std::ranges::all_of(open_goals(fabric_, state_), run_serves)) continue;
+      const ProgressSearch::Answer answer = progress_.from(state_, states_to_judge_);
+      if (answer == ProgressSearch::kImpossible) {
+        met_ = ViolationKind::kStuck;
+        taken_.resize(steps);
+      }
+      if (answer == ProgressSearch::kUndecided) states_to_judge_ /= 2;
+    }
+    return met_ ? std::optional(make_trace(fabric_.program(), taken_, *met_)) : std::nullopt;
+  }
+
+ private:
+  bool takes(Step step) { return passes(fabric_.apply(state_, taken_.emplace_back(step))); }
+
+  bool passes(const Outcome& outcome) {
+    if (outcome.kind == Outcome::kViolation) met_ = outcome.violation.kind;
+    if (!outcome.ok()) return false;
+    std::optional<Violation> broken = fabric_.broken_invariant(state_);
+    if (!broken && fabric_.quiet(state_)) {
+      if (fabric_.done(state_)) broken = fabric_.broken_final(state_);
+      encode(state_, quiet_states_.emplace_back(taken_.size(), "").second);
+    }
+    if (broken) met_ = broken->kind;
+    return !broken;
+  }
+
+  // Whether these steps are a way out of the present state. That is far cheaper to tell than to search for
+  // one.
+  bool makes_progress(std::span<const Step> steps, uint32_t goal) const {
+    State state = without_faults(fabric_.program(), state_);
+    for (const Step step : steps) {
+      if (is_never_a_way(fabric_.program(), step) || !fabric_.enabled(state, step)) return false;
+      const Outcome outcome = fabric_.apply(state, step);
+      if (!outcome.ok()) return false;
+      if (is_progress(outcome, goal)) return true;
+    }
+    return false;
+  }
+
+  void come_to_rest() {
+    std::vector<Step> steps;
+    for (uint64_t taken = 0; taken < kStepsToRest && !fabric_.quiet(state_); ++taken) {
+      steps.clear();
+      fabric_.list_all(state_, steps);
+      const auto next = std::ranges::find_if(steps, [&](Step step) {
+        return step.kind != StepKind::kThread && !is_fault(step.kind) &&
+               !is_never_a_way(fabric_.program(), step);
+      });
+      if (next == steps.end() || !takes(*next)) return;
+    }
+  }
+
+  const Fabric& fabric_;
+  ProgressSearch progress_;
+  uint64_t states_to_judge_ = kStatesToJudgeAHang;
+  State state_;
+  std::vector<Step> taken_;
+  std::vector<std::pair<size_t, std::string>> quiet_states_;  // Each after so many steps.
+  std::optional<ViolationKind> met_;
+};
 
 }  // namespace
 
@@ -47,15 +134,27 @@ Aim aim_at(const Program& program, const std::optional<std::string>& cover) {
                                names.empty() ? "" : "; it has " + listed(names)));
 }
 
-std::optional<Trace> witness_of(const Program& program, const Aim& aim, std::span<const StepId> path) {
-  const auto semantics = merged_semantics(program, kSmallSteps);
+Witnessed witness_of(const Program& written, const Program& searched, const Aim& aim,
+                     std::span<const StepId> path) {
+  const auto semantics = merged_semantics(searched, kSmallSteps);
   TraceMaker maker(*semantics);
   for (const StepId& step : path) maker({&step, 1}, false);
   Trace trace = std::move(maker).without_violation();
   if (!trace.packed.empty()) throw InputError("error: the run that was found is too long to show");
   if (!cut_at(semantics->fabric(), aim.point, trace))
     throw ReplayError("the run does not replay on the reference checker, which is a bug in ringcheck");
-  return why_misnumbered(program, trace).empty() ? std::optional(std::move(trace)) : std::nullopt;
+  const auto reaches_aim = [&](const Program& program) {
+    Trace copy = trace;
+    return cut_at(Fabric(program), aim.point, copy);
+  };
+  if (std::optional<Unreal> unreal = why_unreal(written, searched, trace, reaches_aim))
+    return {.needs = std::move(unreal->needs)};
+  if (const std::optional<Trace> bad = RunJudge(*semantics).violation_in(trace)) {
+    std::optional<Unreal> unreal = why_unreal(written, searched, *bad);
+    if (!unreal) return {.violation = bad->violation.kind};
+    if (unreal->needs.wants_room()) return {.needs = std::move(unreal->needs)};
+  }
+  return {.trace = std::move(trace)};
 }
 
 std::string logged_events(const Program& program, const Trace& witness) {

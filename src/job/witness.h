@@ -6,6 +6,7 @@
 #include <string>
 
 #include "hunt/simulate.h"
+#include "job/default_bounds.h"
 #include "reference/trace/narration.h"
 
 namespace ringcheck {
@@ -19,10 +20,16 @@ struct Aim {
 // has no such cover.
 Aim aim_at(const Program& program, const std::optional<std::string>& cover);
 
-// The literal steps of a path that random runs of small steps gave for that aim, up to the one that reaches
-// it. It has no violation. Nothing, if no sequence numbers allow it. Throws ReplayError if they do not reach
-// it.
-std::optional<Trace> witness_of(const Program& program, const Aim& aim, std::span<const StepId> path);
+// What a path that random runs gave for an aim turns out to be. It has at most one of these.
+struct Witnessed {
+  std::optional<Trace> trace;  // A good run, in literal steps, up to the one that reaches the aim.
+  std::optional<ViolationKind> violation;  // That it meets, or that one which is done comes to rest in.
+  Needs needs;                             // The default bounds that it, or its violation, rests on.
+};
+
+// The path has small steps of `searched`, which is `written` with raised bounds.
+Witnessed witness_of(const Program& written, const Program& searched, const Aim& aim,
+                     std::span<const StepId> path);
 
 // As JSON Lines.
 std::string logged_events(const Program& program, const Trace& witness);

@@ -227,6 +227,11 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
   return (asked.waived & Preserved::kCutRuns) != 0 ? Cuts::kDoubted : Cuts::kJudged;
 }
 
+// A crash wipes no event from a log, and the next one of a `recover` block may be that of its next life.
+bool hides_a_log(const Thread& thread, const Instruction& at) {
+  return thread.recovers && (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv);
+}
+
 }  // namespace
 
 Plan::Plan(const Program& checked, Reductions asked)
@@ -244,6 +249,9 @@ Plan::Plan(const Program& checked, Reductions asked)
   for (EndUsage& end : usage.ends) end.ids_read |= logged_values != 0;
   if (for_cycles && asked.is_off(Reduction::kEagerSteps)) show_contests(program, usage);
   if (cuts == Cuts::kJudged) usage.may_pause.assign(program.threads.size(), true);
+  for (uint32_t thread = 0; logged_values != 0 && thread < program.threads.size(); ++thread) {
+    if (program.threads[thread].recovers) usage.may_pause[thread] = true;
+  }
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));
   }
@@ -258,6 +266,7 @@ Plan::Plan(const Program& checked, Reductions asked)
       // A longer timer can expire just while the thread stands where it has left its own.
       // A clock can hold up the end of a run.
       if (at.left_timers != 0 || (is_early_end(at) && has_clock(program)) ||
+          (logged_values != 0 && hides_a_log(program.threads[thread], at)) ||
           readers.hold_back(*this, thread, at))
         eager[thread][pc] = false;
     }

@@ -133,3 +133,91 @@ def test_an_event_that_two_threads_could_have_must_name_one(tmp_path):
 
 def test_logs_with_no_event_are_refused(tmp_path):
     assert "no event" in run("conform", *files(tmp_path), status=2).stderr
+
+
+def test_no_run_counts_that_sequence_numbers_rule_out(tmp_path):
+    text = """param PADS = false; fabric { } host tx { } host rx { mem v: 0..2; mem pad: bool; }
+        qp q: tx <-> rx; qp back: tx <-> rx;
+        process p on tx {
+          if (PADS) { write(q, rx.pad, true); } write(q, rx.v, 1); reset(q); write(q, rx.v, 2);
+        }
+        process watcher on rx { await (v == 2); if (v == 1) { flush(back); } }"""
+    both = files(tmp_path, {"host": "rx", "event": "post"}, text=text)
+    conform(*both, "-DPADS=true", status=0)
+    conform(*both, status=1)
+
+
+def test_no_run_counts_that_only_a_default_bound_makes(tmp_path):
+    text = """fabric { } host tx { } host rx { } qp q: tx <-> rx;
+        process p on tx { for (n in 1..4) { send(q, n); poll(q); }
+          send(q, 5); await (quiet()); if (!has_completion(q)) { flush(q); } }"""
+    both = files(tmp_path, *[post(verb="send")] * 5, post(verb="flush"), text=text)
+    conform(*both, "-Dfabric.notices=4", status=0)
+    conform(*both, status=1)
+
+
+def test_a_nul_hides_no_event(tmp_path):
+    ring, log = files(tmp_path)
+    log.write_text("".join(json.dumps(post(notice=value)) + "\0" for value in (1, 9)))
+    assert "a.jsonl:1: error: this line holds a NUL" in run("conform", ring, log, status=2).stderr
+
+
+@pytest.mark.parametrize("end", ["assert(false);", "abort;", "assume(false);", "deliver(s, 2);"])
+def test_a_long_log_may_stop_just_before_its_run_ends(tmp_path, end):
+    text = """fabric { link_failures = 1; } may_abort link_failures > 0; stream s: 2;
+        host tx { } host rx { } qp q: tx <-> rx;
+        process p on tx { for (n in 1..300) { flush(q); if (poll(q) != OK) { flush(q); %s } } }""" % end
+    events = [post(), completion(status="OK")] * 250 + [post(), completion(status="RETRY_EXC")]
+    assert conform(*files(tmp_path, *events, post(), text=text), status=0)["states"] < 20_000
+    conform(*files(tmp_path, *events[-4:], post(), post(), text=text), status=1)
+
+
+def test_a_thread_with_no_log_need_not_run_into_its_violation(tmp_path):
+    text = """fabric { } host tx { } host rx { } qp q: tx <-> rx; process p on tx { send(q, 1); poll(q); }
+        process other on rx { send(q, 1); assert(false); }"""
+    conform(*files(tmp_path, post(), completion(), text=text), status=0)
+
+
+def test_a_recovery_can_be_cut_short_by_another_crash(tmp_path):
+    text = """fabric { crashes = 2; } host tx crashes { } host rx { } qp q: tx <-> rx { reuse = fresh; }
+        process idle on rx { } recover again on tx { reset(q); send(q, 1); poll(q); send(q, 2); }"""
+    first, second = post(notice=1), post(notice=2)
+    conform(*files(tmp_path, first, first, completion(), second, text=text), status=0)
+    conform(*files(tmp_path, first, completion(), first, completion(), second, text=text), status=0)
+    conform(*files(tmp_path, first, first, first, text=text), status=1)
+
+
+def test_an_id_has_all_of_its_bits(tmp_path):
+    text = """fabric { } host tx { } host rx { } qp q: tx <-> rx;
+        process p on tx { flush(q, id = (1 << 62) + 3); poll(q); }"""
+    conform(*files(tmp_path, post(id=2**62 + 3), completion(id=2**62 + 3), text=text), status=0)
+
+
+def test_an_unknown_word_is_an_error_and_a_wrong_index_a_departure(tmp_path):
+    text = """fabric { } host tx { } host rx { mem cell[2]: bool; } qp q: tx <-> rx;
+        process p on tx { write(q, rx.cell[1], true); }"""
+    conform(*files(tmp_path, post(remote="cell[0]"), text=text), status=1)
+    said = run("conform", *files(tmp_path, post(remote="cells[1]"), text=text), status=2).stderr
+    assert "there is no word 'cells'" in said
+
+
+def test_one_threads_departure_is_not_laid_on_another(tmp_path):
+    text = """fabric { } host tx { } host rx { } qp q: tx <-> rx;
+        process p on tx { send(q, 1); poll(q); } process r on rx { flush(q); poll(q); flush(q); }"""
+    sound = [{"host": "rx", "event": kind} for kind in ("post", "completion", "post")]
+    wrong = {"host": "tx", "event": "post", "notice": 2}
+    answer = conform(*files(tmp_path, wrong, *sound, text=text), status=1)
+    assert (answer["explained"], [stop["thread"] for stop in answer["stops"]]) == (3, ["p"])
+    assert answer["not_checked"] == ["the completions of p on q"]
+
+
+def test_an_exemption_costs_no_states(tmp_path):
+    text = """fabric { loss = 1; depth = 32; } host tx { mem stop: bool; mem copy: bool; }
+        host rx { mem x: bool; } qp q: tx <-> rx; service admin on tx { stop = true; }
+        service p on tx { var open: 0..32; loop { choose {
+          when (open < 32) { read(q, rx.x, copy); open += 1; }
+          when (has_completion(q)) { poll(q); open -= 1; progress; } } } }"""
+    events = [post()] * 8 + [completion(status="OK")] * 8 + [post(id=1)]
+    plain, exempt = (conform(*files(tmp_path, *events, text=text + more), status=1)["states"]
+                     for more in ("", "exempt p when tx.stop;"))
+    assert exempt == plain

@@ -90,8 +90,44 @@ def test_no_run_is_no_proof_and_writes_nothing(small, tmp_path):
 
 @pytest.mark.parametrize("flags, message", [
     (["--cover", "fail"], 'no cover "fail"; it has "failed", "never" and "added"'),
-    (["--html", "-", "--events", "-"], "only one of"),
+    (["--html", "-", "--events", "-"], "names the same file"),
     (["--events", "/no/such/folder/log"], "/no/such/folder"),
 ])
 def test_bad_input_is_named(small, flags, message):
     assert message in one_line(run("witness", small, *flags, status=2).stderr)
+
+
+def none_is_good(folder, text, *flags):
+    (folder / "a.ring").write_text(text)
+    return one_line(run("witness", folder / "a.ring", "--seconds", 1, *flags, status=3).stderr)
+
+
+def test_a_run_does_not_finish_in_a_false_final_even_one_that_a_late_write_brings(tmp_path):
+    text = """fabric { } host a { } host b { mem x: 0..9; } qp q: a <-> b; final b.x == %d;
+        process p on a { var v: 0..9 = any(0, 9); write(q, b.x, v); }"""
+    assert "Some meet one (final)" in none_is_good(tmp_path, text % 10)
+    (tmp_path / "a.ring").write_text(text % 6)
+    assert events_of(tmp_path / "a.ring")[0]["values"] == [6]
+
+
+def test_a_run_passes_no_hang_that_only_a_fault_ends(tmp_path):
+    text = """fabric { link_failures = 1; } host a { } host b { } qp q: a <-> b;
+        process p on a { loop { flush(q); if (poll(q) != OK) { break; } } }"""
+    assert "Some meet one (stuck)" in none_is_good(tmp_path, text)
+
+
+def test_no_default_bound_makes_a_run_or_a_hang(tmp_path):
+    text = """fabric { } host a { } host b { } qp q: a <-> b;
+        process p on a {
+          for (n in 1..6) {
+            send(q, n);
+            choose {
+              when (has_completion(q)) { poll(q); }
+              when (quiet() && !has_completion(q)) { cover("held up"); return; }
+            }
+          }
+        }"""
+    assert "random runs reaches" in none_is_good(tmp_path, text, "--cover", "held up")
+    (tmp_path / "a.ring").write_text("""fabric { } host a { } host b { } qp q: a <-> b;
+        process p on a { for (n in 1..6) { send(q, n); poll(q); cover("sent"); } }""")
+    run("witness", tmp_path / "a.ring", "--cover", "sent", status=0)

@@ -14,6 +14,7 @@
 #include "random/generator.h"
 #include "random/pieces.h"
 #include "random/signals.h"
+#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -27,13 +28,14 @@ Variant variant_to_log(uint64_t seed) {
   return kSources.at(seed / 3 % kSources.size())(seed);
 }
 
-// Nothing, if the run meets a violation.
-std::optional<std::vector<LoggedEvent>> events_of_a_run(const Program& program, generator::Dice& dice) {
+// The run may end in a violation. It has no events if no sequence numbers allow it.
+std::vector<LoggedEvent> events_of_a_run(const Program& program, generator::Dice& dice) {
   constexpr size_t kMostEvents = 30;
   const Fabric fabric(program);
   State state;
   if (!fabric.start(state).ok()) return {};
   std::vector<LoggedEvent> events;
+  Numbering numbering(fabric);
   for (int taken = 0; taken < 1000; ++taken) {
     std::vector<Step> steps;
     fabric.list_all(state, steps);
@@ -41,8 +43,9 @@ std::optional<std::vector<LoggedEvent>> events_of_a_run(const Program& program, 
     if (steps.empty()) continue;
     const Step step = dice.among(steps);
     const std::optional<LoggedEvent> event = logged_event(fabric, state, step);
-    if (!fabric.apply(state, step).ok()) return {};
     if (event && events.size() < kMostEvents) events.push_back(*event);
+    if (State copy = state; !numbering.apply(copy, step)) return {};
+    if (!fabric.apply(state, step).ok()) break;
   }
   return events;
 }
@@ -61,7 +64,7 @@ TEST(Conform, EachRunOfLiteralStepsConformsAndNoneWithAForeignId) {
   for (uint64_t seed = 1; seed <= seeds; ++seed) {
     const Program program = build_program(variant_to_log(seed));
     generator::Dice dice(seed);
-    std::vector<LoggedEvent> events = events_of_a_run(program, dice).value_or(std::vector<LoggedEvent>());
+    std::vector<LoggedEvent> events = events_of_a_run(program, dice);
     if (events.empty()) continue;
     const Answer answer = answer_for(program, events);
     ++good[answer.kind];

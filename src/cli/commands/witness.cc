@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "cli/interrupt.h"
+#include "cli/named_files.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
@@ -27,63 +28,105 @@ struct WitnessOptions {
   std::string events;
 };
 
-Trace find_witness(const std::shared_ptr<const Program>& program, const Aim& aim,
-                   const WitnessOptions& options) {
-  const auto model =
-      compile_search({.written = program, .program = program, .compile = {kSmallSteps}}, {.alone = true});
-  if (model->initial_violation())
-    throw CommandError(ExitStatus::kViolation,
-                       "every run begins with a violation, which `ringcheck check` shows");
-  const std::atomic<bool>& interrupted = catch_interrupts();
-  const Stopwatch watch;
-  ProgressLine progress;
-  hunt::RunOptions runs = options.runs;
-  runs.aim = aim.point;
-  for (uint64_t started = 0;; ++runs.seed) {
-    // The shrinker can seldom take out a fault with its whole recovery, so the first few runs have none.
-    runs.takes_faults = started > 0;
-    runs.runs = runs.takes_faults ? UINT64_MAX : kRunsWithoutFaults;
-    const Simulation found = simulate(*model, runs, [&](const hunt::RunCounts& counts, bool shrinking) {
-      progress.show(shrinking ? "found a run; shortening it"
-                              : counted(started + counts.started, "random run"));
-      return interrupted || (!shrinking && watch.seconds() >= options.seconds);
-    });
-    started += found.runs.started;
-    if (!found.outcome.violation && !runs.takes_faults && started > 0) continue;
-    if (!found.outcome.violation) {
-      throw CommandError(
-          ExitStatus::kIncomplete,
-          fmt::format("none of {} {}. `--seconds` and `--max-steps` allow more, and `ringcheck "
-                      "check` tells whether any run does",
-                      counted(started, "random run"), aim.phrase));
-    }
-    if (std::optional<Trace> trace = witness_of(*program, aim, found.outcome.violation->path))
-      return *std::move(trace);
+// Looks for a good run. It raises each default bound that one rests on.
+class WitnessSearch {
+ public:
+  WitnessSearch(std::shared_ptr<const Program> written, const WitnessOptions& options)
+      : options_(options), written_(std::move(written)), runs_(options.runs) {
+    compile_with({});
+    watch_ = {};
   }
-}
+
+  const Program& program() const { return *searched_; }  // Of the run that was found.
+  const Aim& aim() const { return aim_; }
+
+  Trace find() {
+    for (;; ++runs_.seed) {
+      // The shrinker can seldom take out a fault with its whole recovery, so the first few runs have none.
+      runs_.takes_faults = started_ > 0;
+      runs_.runs = runs_.takes_faults ? UINT64_MAX : kRunsWithoutFaults;
+      std::optional<Witnessed> found = next_run(true);
+      if (found && found->violation) passed_over_ = found->violation;
+      // Shrinking may have spoilt a good run.
+      if (found && !found->trace && !found->needs.wants_room()) found = next_run(false);
+      if (!found && (runs_.takes_faults || started_ == 0))
+        throw CommandError(ExitStatus::kIncomplete, why_none());
+      if (found && found->trace) return *std::move(found->trace);
+      if (!found || !found->needs.wants_room()) continue;
+      if (const std::optional<Bounds> larger = raise_bounds(*written_, raised_, found->needs))
+        compile_with(*larger);
+    }
+  }
+
+ private:
+  void compile_with(const Bounds& raised) {
+    raised_ = raised;
+    searched_ = raised.empty() ? written_ : std::make_shared<const Program>(with_bounds(*written_, raised));
+    aim_ = aim_at(*searched_, options_.cover);
+    runs_.aim = aim_.point;
+    model_ = compile_search({.written = written_, .program = searched_, .compile = {kSmallSteps}},
+                            {.alone = true});
+    if (model_->initial_violation())
+      throw CommandError(ExitStatus::kViolation,
+                         "every run begins with a violation, which `ringcheck check` shows");
+  }
+
+  std::optional<Witnessed> next_run(bool shrinks) {
+    const std::atomic<bool>& interrupted = catch_interrupts();
+    const Simulation found = simulate(*model_, runs_, [&](const hunt::RunCounts& counts, bool shrinking) {
+      progress_.show(shrinking ? "found a run; shortening it"
+                               : counted(started_ + counts.started, "random run"));
+      return interrupted || (shrinking ? !shrinks : watch_.seconds() >= options_.seconds);
+    });
+    started_ += shrinks ? found.runs.started : 0;
+    if (!found.outcome.violation) return {};
+    return witness_of(*written_, *searched_, aim_, found.outcome.violation->path);
+  }
+
+  std::string why_none() const {
+    const std::string none = fmt::format("none of {} {}", counted(started_, "random run"), aim_.phrase);
+    if (passed_over_) {
+      return fmt::format("{} without a violation. Some meet one ({}), which `ringcheck check` shows", none,
+                         name_of(*passed_over_));
+    }
+    return none +
+           ". `--seconds` and `--max-steps` allow more, and `ringcheck check` tells whether any run does";
+  }
+
+  const WitnessOptions& options_;
+  const std::shared_ptr<const Program> written_;
+  hunt::RunOptions runs_;
+  Bounds raised_;
+  std::shared_ptr<const Program> searched_;
+  std::shared_ptr<const Model> model_;
+  Aim aim_;
+  Stopwatch watch_;
+  ProgressLine progress_;
+  uint64_t started_ = 0;
+  std::optional<ViolationKind> passed_over_;
+};
 
 ExitStatus run_witness(const WitnessOptions& options) {
-  if (options.html == "-" && options.events == "-")
-    throw InputError("error: only one of --html and --events can go to standard output");
   check_writable(options.html);
   check_writable(options.events);
-  const auto program =
+  const auto written =
       std::make_shared<const Program>(load_program(options.file, parse_defines(options.defines)));
-  require_fixed_length(*program, "`witness`");
-  const Aim aim = aim_at(*program, options.cover);
-  const Trace trace = find_witness(program, aim, options);
-  const Narration narration = narrate_witness(*program, trace, aim.phrase);
+  require_fixed_length(*written, "`witness`");
+  WitnessSearch search(written, options);
+  const Trace trace = search.find();
+  const Program& program = search.program();
+  const Narration narration = narrate_witness(program, trace, search.aim().phrase);
   if (options.html != "-" && options.events != "-") {
     const TextStyle style = output_style();
-    print_output(trace_opening(*program, narration, style) + '\n' +
-                 trace_text(*program, narration, style, options.full));
+    print_output(trace_opening(program, narration, style) + '\n' +
+                 trace_text(program, narration, style, options.full));
   }
   const auto save = [](const std::string& path, const char* what, const auto& make) {
     if (!path.empty()) write_output_file(path, make());
     if (!path.empty() && path != "-") print_note(fmt::format("Wrote {} to {}.", what, path));
   };
-  save(options.html, "the page", [&] { return trace_html(*program, narration); });
-  save(options.events, "the events", [&] { return logged_events(*program, trace); });
+  save(options.html, "the page", [&] { return trace_html(program, narration); });
+  save(options.events, "the events", [&] { return logged_events(program, trace); });
   return ExitStatus::kOk;
 }
 
@@ -94,9 +137,8 @@ Action define_witness(CLI::App& app) {
   app.add_option("--cover", options->cover, "The cover to reach (default: the run finishes)")
       ->type_name("NAME");
   add_run_options(app, options->runs, options->seconds, "Give up after this long (default: 10)");
-  app.add_option("--html", options->html, "Draw the run on a self-contained page")->type_name("FILE");
-  app.add_option("--events", options->events, "Save its posts, completions, notices and deliveries")
-      ->type_name("FILE");
+  add_output_option(app, "--html", options->html, "Draw the run on a self-contained page");
+  add_output_option(app, "--events", options->events, "Save its posts, completions, notices and deliveries");
   app.add_flag("--full", options->full, "Show every event of a long run");
   return [options] { return run_witness(*options); };
 }

@@ -711,7 +711,7 @@ Layout::Layout(const Plan& plan)
   lay_out_faults(program, *this, packer, component("faults"));
   deeds = Column(Range(0, plan.for_cycles ? 1 : 0), kServed + program.goals.size());
   packer.add(deeds, components.size() - 1);
-  log = Column(Range(INT64_MIN / 2, INT64_MAX / 2), plan.logged_values);
+  log = Column(Range(INT64_MIN, INT64_MAX), plan.logged_values);
   packer.add(log, components.size() - 1);
   place_counter(logged, plan.logged_values == 0 ? 0 : plan.logged_values + 1, packer, components.size() - 1);
 
