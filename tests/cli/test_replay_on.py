@@ -128,3 +128,10 @@ def test_an_edit_that_hides_the_violation_behind_a_bound_gets_the_caveat(tmp_pat
     arguments = trace_of(tmp_path, text % ""), "--on", tmp_path / "new.ring"
     assert "A bound hides a violation" in replay(*arguments, status=0)["caveats"][0]
     assert "! A bound hides a violation" in run("replay", *arguments, status=0).stdout
+
+
+def test_an_old_trace_hands_on_no_setting_that_is_gone(tmp_path):
+    trace = ROOT / "tests/cli/trace-with-a-removed-setting.json"
+    (tmp_path / "new.ring").write_text("fabric { } host h { mem x: bool; } process p on h { assert(x); }")
+    assert "fabric.failover" in trace.read_text()
+    run("replay", trace, "--on", tmp_path / "new.ring", status=1)

@@ -11,6 +11,7 @@
 #include "cli/variants.h"
 #include "job/retrial.h"
 #include "language/frontend.h"
+#include "language/setting_defines.h"
 #include "language/tables/settings.h"
 #include "report/result.h"
 #include "report/trace_text.h"
@@ -30,11 +31,14 @@ struct ReplayOptions {
   ShowOptions show;
 };
 
-// The changed variant takes the trace's -D options for the parameters that it still has and for settings, and
+// The changed variant takes the trace's -D options for the parameters and settings that it still has, and
 // then the user's.
 Program changed_program(const Variant& written, const ReplayOptions& options) {
   Defines defines = parse_defines(options.defines);
   Defines inherited = written.defines;
+  std::erase_if(inherited, [](const auto& old) {
+    return old.first.starts_with(kSettingPrefix) && !language::is_setting_define(old.first);
+  });
   for (const auto& [name, value] : defines) {
     if (name.starts_with(kSettingPrefix))
       forget_bounds_of_pairs(inherited, name.substr(kSettingPrefix.size()));

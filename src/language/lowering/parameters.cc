@@ -7,6 +7,7 @@
 #include "language/evaluate.h"
 #include "language/length/length.h"
 #include "language/limits.h"
+#include "language/setting_defines.h"
 #include "language/syntax/diagnostics.h"
 #include "language/syntax/lexer.h"
 #include "language/tables/settings.h"
@@ -31,7 +32,7 @@ std::vector<std::string> members_of(const Declaration* enumeration) {
   return members;
 }
 
-void check_setting_define(const std::string& name) {
+std::vector<std::string> setting_defines() {
   std::vector<std::string> names;
   const auto add = [&](const auto& row) {
     if (row.kind != row.kNames) {  // Only the variant's text can name a pool or a completion queue.
@@ -40,14 +41,13 @@ void check_setting_define(const std::string& name) {
   };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
-  if (name == kWrapDefine || name == kModulusDefine || name == kOneClassDefine) return;
-  const auto names_pair = [&](const auto& row) {
-    return name.starts_with(fmt::format("{}{}.", kSettingPrefix, row.name));
-  };
-  if (std::ranges::count(names, name) == 0 && std::ranges::none_of(kBoundsOfPair, names_pair)) {
-    refuse({}, "-D names the unknown setting '{}'{}", name.substr(0, limits::kNameBytes),
-           suggestion_or_list(name, names));
-  }
+  return names;
+}
+
+void check_setting_define(const std::string& name) {
+  if (is_setting_define(name)) return;
+  refuse({}, "-D names the unknown setting '{}'{}", name.substr(0, limits::kNameBytes),
+         suggestion_or_list(name, setting_defines()));
 }
 
 // A proof for all lengths also holds for those that the parameter's type allows.
@@ -77,6 +77,14 @@ void declare_follower(ProgramBuilder& builder, const Name& name, Linear value,
 }
 
 }  // namespace
+
+bool is_setting_define(const std::string& name) {
+  if (name == kWrapDefine || name == kModulusDefine || name == kOneClassDefine) return true;
+  const auto names_pair = [&](const auto& row) {
+    return name.starts_with(fmt::format("{}{}.", kSettingPrefix, row.name));
+  };
+  return std::ranges::count(setting_defines(), name) != 0 || std::ranges::any_of(kBoundsOfPair, names_pair);
+}
 
 int64_t parse_define(const Name& name, const std::string& text, std::string_view type,
                      const std::vector<std::string>& members) {
