@@ -8,6 +8,7 @@
 
 #include "base/printable.h"
 #include "cli/interrupt.h"
+#include "cli/named_files.h"
 #include "cli/nights.h"
 #include "cli/side_by_side.h"
 #include "cli/terminal.h"
@@ -201,7 +202,7 @@ class LocalRun {
 }  // namespace
 
 void add_junit_option(CLI::App& app, std::string& path) {
-  app.add_option("--junit", path, "Write a report on the variants as JUnit XML")->type_name("FILE");
+  add_output_option(app, "--junit", path, "Write a report on the variants as JUnit XML");
 }
 
 ExitStatus check_manifest(const Manifest& manifest, const CheckOptions& options, const std::string& junit) {

@@ -67,6 +67,7 @@ ExitStatus run(int argc, char** argv) {
   }
   const std::vector<std::string> words(argv + 1, argv + argc);
   try {
+    refuse_empty_words(app, words);
     app.parse(argc, argv);
     for (const CLI::App* command : app.get_subcommands()) {
       require_values(*command, words);
@@ -78,6 +79,9 @@ ExitStatus run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     void_reports_named_in(words);
     throw InputError(usage_message(app, error));
+  } catch (const std::exception&) {
+    void_reports_named_in(words);
+    throw;
   }
   if (app.get_subcommands().empty()) throw InputError(app.help());
   const ExitStatus status = actions.at(app.get_subcommands()[0])();

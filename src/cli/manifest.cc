@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/json_limits.h"
 #include "base/wire.h"
 #include "cli/night_entries.h"
 #include "cli/terminal.h"
@@ -32,6 +33,7 @@ void demand(bool holds, const std::string& place, std::string_view what) {
 
 // A repeated key is refused, since only its last value would count.
 json parse_manifest(const std::string& text) {
+  if (const auto excess = json_excess(text, SIZE_MAX)) throw InputError("it " + *excess);
   std::vector<std::set<std::string>> open_objects;
   const auto watch = [&](int depth, json::parse_event_t event, const json& value) {
     if (depth > kMaxManifestNesting) throw InputError("it is nested too deeply to be a manifest");
@@ -238,6 +240,11 @@ std::vector<LoadedEntry> load_entries(const Manifest& manifest) {
   std::erase_if(loaded, [&](const LoadedEntry& entry) {
     return excluded.contains(entry.listed) && sweeps_with_others.contains(entry.listed->sweep);
   });
+  for (const ManifestEntry* listed : excluded) {
+    if (!sweeps_with_others.contains(listed->sweep)) continue;
+    const auto sweep_of = [](const LoadedEntry& entry) { return entry.listed->sweep; };
+    std::ranges::find(loaded, listed->sweep, sweep_of)->skipped.push_back(listed->defines);
+  }
   std::map<size_t, std::string> texts;  // By sweep, as a hash.
   for (const LoadedEntry& entry : loaded) {
     if (entry.listed->rung && entry.error.empty())

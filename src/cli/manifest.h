@@ -48,8 +48,9 @@ Manifest sweep_manifest(const std::vector<std::string>& files, const std::vector
 struct LoadedEntry {
   const ManifestEntry* listed = nullptr;
   Variant variant;
-  std::string error;  // Why it does not compile; empty if it does.
-  Rung rung;          // Its `ladder` is a hash that also covers the text.
+  std::string error;             // Why it does not compile; empty if it does.
+  Rung rung;                     // Its `ladder` is a hash that also covers the text.
+  std::vector<Defines> skipped;  // In the first of a sweep: its combinations that were left out.
 };
 
 // Reads and checks each variant, in order. It leaves out those that a `require` excludes, unless that is all

@@ -10,6 +10,7 @@
 #include "report/night.h"
 #include "report/result.h"
 #include "report/stored_result.h"
+#include "report/verdict_text.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -29,6 +30,18 @@ std::string without_folder(std::string text, const std::filesystem::path& folder
   const std::string prefix = folder / "";
   for (size_t at = 0; !prefix.empty() && (at = text.find(prefix, at)) != std::string::npos; ++at) {
     if (at == 0 || text[at - 1] == '\n' || text[at - 1] == ' ') text.erase(at, prefix.size());
+  }
+  return text;
+}
+
+// As many as a tag has room for.
+std::string skipped_params(const std::vector<Defines>& skipped) {
+  constexpr size_t kMostBytes = 900;
+  std::string text;
+  for (const Defines& defines : skipped) {
+    const std::string more = (text.empty() ? "" : "; ") + variant_label("-", defines).erase(0, 2);
+    if (text.size() + more.size() > kMostBytes) return text + " ...";
+    text += more;
   }
   return text;
 }
@@ -83,6 +96,10 @@ json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const st
                {kEntryTag, entry_tag(listed)},
                {kExpectTag, listed.expect}};
   if (listed.require_covers) tags[kCoversTag] = "required";
+  if (!loaded.skipped.empty()) {
+    tags[kSkippedTag] = std::to_string(loaded.skipped.size());
+    tags[kSkippedParamsTag] = skipped_params(loaded.skipped);
+  }
   json marks = {{"tags", tags}};
   add_rung(marks, loaded.rung, run);
   if (!loaded.error.empty())

@@ -1,6 +1,6 @@
 #include "cli/nights.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "cli/named_files.h"
 #include "cli/signoff.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
@@ -76,10 +77,10 @@ std::string NightScope::filters(const std::string& date) const {
 void add_report_options(CLI::App& app, ReportOptions& options) {
   app.add_option("--against", options.against, "Compare with this night (default: the one before)")
       ->type_name("DATE");
-  app.add_option("--junit", options.junit, "Write the report as JUnit XML")->type_name("FILE");
-  app.add_option("--html", options.html, "Write the report as a self-contained page")->type_name("FILE");
-  app.add_option("--signoff", options.signoff, "Write a page for each protocol, to hand to its reviewer")
-      ->type_name("FOLDER");
+  add_output_option(app, "--junit", options.junit, "Write the report as JUnit XML");
+  add_output_option(app, "--html", options.html, "Write the report as a self-contained page");
+  add_output_option(app, "--signoff", options.signoff,
+                    "Write a page for each protocol, to hand to its reviewer", "FOLDER");
   app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
   app.add_flag("--full", options.full, "List every variant, with its caveats");
   app.add_flag("--require-covers", options.require_covers,
@@ -101,12 +102,19 @@ void void_old_reports(const ReportOptions& options) {
                               .label = "the whole run",
                               .verdict = "not finished",
                               .problem = "ringcheck failed, or is still running, so there is no report"}}};
-  for (const auto& [path, make] :
-       {std::pair(options.junit, &night_junit), std::pair(options.html, &night_html)}) {
-    check_writable(path);
-    if (path != "-" && std::filesystem::is_regular_file(path)) write_output_file(path, make(night));
+  std::vector<std::pair<std::string, std::string>> files = voided_signoff_pages(options.signoff);
+  files.emplace_back(options.junit, night_junit(night));
+  files.emplace_back(options.html, night_html(night));
+  std::vector<std::string> failures;  // One must not keep the others from being voided.
+  for (const auto& [path, bytes] : files) {
+    try {
+      check_writable(path);
+      if (path != "-" && std::filesystem::is_regular_file(path)) write_output_file(path, bytes);
+    } catch (const InputError& error) {
+      failures.emplace_back(error.what());
+    }
   }
-  void_signoff_pages(options.signoff);
+  if (!failures.empty()) throw InputError(fmt::format("{}", fmt::join(failures, "\n")));
 }
 
 std::string newest_run(Client& client, const NightScope& scope) {
@@ -141,9 +149,14 @@ ExitStatus write_report(Client& client, const Night& night, const Jobs& jobs, co
   } else if (options.junit != "-" && options.html != "-") {
     print_output(night_text(night, output_style(), options.full));
   }
-  if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
-  if (!options.html.empty()) write_output_file(options.html, night_html(night));
-  write_signoff_pages(client, night, jobs, options.signoff);
+  try {
+    if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
+    if (!options.html.empty()) write_output_file(options.html, night_html(night));
+    write_signoff_pages(client, night, jobs, options.signoff);
+  } catch (const std::exception&) {
+    void_old_reports({.signoff = options.signoff});
+    throw;
+  }
   return status_of(night);
 }
 

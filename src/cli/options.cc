@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/named_files.h"
 #include "cli/times.h"
 #include "hunt/random_runs.h"
 #include "report/words.h"
@@ -122,9 +123,8 @@ void add_run_options(CLI::App& app, hunt::RunOptions& runs, double& seconds,
 }
 
 void add_trace_options(CLI::App& app, ShowOptions& options) {
-  app.add_option("--trace-out", options.trace_out, "Save the trace, for `ringcheck replay`")
-      ->type_name("FILE");
-  app.add_option("--html", options.html, "Draw the trace on a self-contained page")->type_name("FILE");
+  add_output_option(app, "--trace-out", options.trace_out, "Save the trace, for `ringcheck replay`");
+  add_output_option(app, "--html", options.html, "Draw the trace on a self-contained page");
   app.add_flag("--full", options.full, "Show every event of a long trace");
 }
 

@@ -107,6 +107,7 @@ void add_variants_that_never_ran(Night& night, const Manifest& manifest, const s
         listed.require_covers |= job.at("tags").contains(kCoversTag);
         LoadedEntry as_run = entry;
         as_run.listed = &listed;
+        if (!job.at("tags").contains(kSkippedTag)) as_run.skipped.clear();
         return is_job_of(nightly_entry(manifest, as_run, run_of(job), reuse), job);
       };
       return entry.error.empty() && (is_same(true) || is_same(false));

@@ -6,9 +6,9 @@
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/error.h"
+#include "cli/named_files.h"
 #include "cli/terminal.h"
 #include "coordinator/common/encoding.h"
 #include "language/frontend.h"
@@ -21,12 +21,12 @@ constexpr size_t kMostStemBytes = 200;
 constexpr size_t kHeadBytes = 512;  // Of a page, with its title.
 
 // Any user may have chosen the file's name.
-std::string page_name(const std::string& file, std::set<std::string>& taken) {
+std::string claim_page(const std::filesystem::path& folder, const std::string& file) {
   std::string stem = std::filesystem::path(file).stem().string().substr(0, kMostStemBytes);
   std::ranges::replace_if(stem, [](char c) { return !is_plain_name({&c, 1}); }, '_');
-  std::string name = stem;
-  for (int copy = 2; !taken.insert(name).second; ++copy) name = fmt::format("{}~{}", stem, copy);
-  return name + ".html";
+  std::string path = folder / (stem + ".html");
+  for (int copy = 2; !claim_outputs({path}); ++copy) path = folder / fmt::format("{}~{}.html", stem, copy);
+  return path;
 }
 
 }  // namespace
@@ -40,15 +40,17 @@ void make_signoff_folder(const std::string& folder) {
   check_writable(std::filesystem::path(folder) / "page.html");
 }
 
-void void_signoff_pages(const std::string& folder) {
+std::vector<std::pair<std::string, std::string>> voided_signoff_pages(const std::string& folder) {
+  std::vector<std::pair<std::string, std::string>> pages;
   std::error_code missing;
   for (const auto& entry : std::filesystem::directory_iterator(folder, missing)) {
     if (entry.path().extension() != ".html" || !entry.is_regular_file(missing)) continue;
     std::string head(kHeadBytes, '\0');
     std::ifstream(entry.path()).read(head.data(), kHeadBytes);
     if (head.find("<title>Sign-off: ") != std::string::npos)
-      write_output_file(entry.path(), signoff_html({}, entry.path().stem(), {}, {}));
+      pages.emplace_back(entry.path(), void_signoff_html(entry.path().stem()));
   }
+  return pages;
 }
 
 void write_signoff_pages(Client& client, const Night& night, Jobs jobs, const std::string& folder) {
@@ -60,11 +62,9 @@ void write_signoff_pages(Client& client, const Night& night, Jobs jobs, const st
       sources.push_back({name, coordinator::sha256(text)});
     return sources;
   };
-  std::set<std::string> taken;
-  for (const std::string& file : protocols_of(night))
-    write_output_file(std::filesystem::path(folder) / page_name(file, taken),
-                      signoff_html(night, file, jobs, sources_of));
-  print_note(fmt::format("Wrote {} to {}.", counted(taken.size(), "sign-off page"), folder));
+  const std::map<std::string, std::string> pages = signoff_pages(night, jobs, sources_of);
+  for (const auto& [file, html] : pages) write_output_file(claim_page(folder, file), html);
+  print_note(fmt::format("Wrote {} to {}.", counted(pages.size(), "sign-off page"), folder));
 }
 
 }  // namespace ringcheck::cli

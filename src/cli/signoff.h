@@ -2,6 +2,8 @@
 #pragma once
 
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "cli/jobs.h"
 #include "report/night.h"
@@ -11,8 +13,8 @@ namespace ringcheck::cli {
 // Throws InputError if it cannot be made or written. An empty path passes.
 void make_signoff_folder(const std::string& folder);
 
-// Puts a red page in the place of each that an earlier run left there.
-void void_signoff_pages(const std::string& folder);
+// The path of each page that is there already, and the red page to put in its place.
+std::vector<std::pair<std::string, std::string>> voided_signoff_pages(const std::string& folder);
 
 void write_signoff_pages(Client& client, const Night& night, Jobs jobs, const std::string& folder);
 

@@ -24,12 +24,6 @@ std::vector<uint64_t> sizes_with(const NightRow& row, SizeRow::Outcome outcome) 
   return sizes;
 }
 
-std::string sizes_text(const NightRow& row, const std::vector<uint64_t>& sizes) {
-  std::vector<std::string> texts(sizes.size());
-  std::ranges::transform(sizes, texts.begin(), [](uint64_t size) { return std::to_string(size); });
-  return sizes.empty() ? "no size" : fmt::format("{}={}", row.rung.parameter, listed(texts));
-}
-
 // It has the parameters that all rungs share, and names those that grow.
 std::string ladder_label(const std::vector<NightRow>& rungs) {
   const NightRow& lowest = rungs.front();
@@ -81,11 +75,12 @@ NightRow folded(std::vector<NightRow> rungs) {
     row.problem = fmt::format("with {}: {}", sizes_text(row, {row.rung.size}), row.problem);
   row.label = ladder_label(rungs);
   row.sizes.clear();
-  row.seconds = 0;
+  row.seconds = row.worker_seconds = 0;
   std::vector<const NightRow*> safe;
   for (const NightRow& rung : rungs) {
     row.sizes.push_back(rung.sizes.at(0));
     row.seconds += rung.seconds;
+    row.worker_seconds += rung.worker_seconds;
     if (rung.verdict == "safe") safe.push_back(&rung);
   }
   const auto unproved = std::ranges::find(safe, NightRow::kUndecided, &NightRow::standing);
@@ -205,6 +200,12 @@ void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_befor
     rows.push_back(folded(group));
     if (before != nullptr) compare_ladders(rows.back(), *before, group);
   }
+}
+
+std::string sizes_text(const NightRow& row, const std::vector<uint64_t>& sizes) {
+  std::vector<std::string> texts(sizes.size());
+  std::ranges::transform(sizes, texts.begin(), [](uint64_t size) { return std::to_string(size); });
+  return sizes.empty() ? "no size" : fmt::format("{}={}", row.rung.parameter, listed(texts));
 }
 
 std::string ladder_summary(const NightRow& row) {

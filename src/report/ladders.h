@@ -15,6 +15,7 @@ void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_befor
 
 // These take such a row.
 std::string ladder_summary(const NightRow& row);  // "asked for SLOTS=512; proved for SLOTS=1, 2 and 4".
+std::string sizes_text(const NightRow& row, const std::vector<uint64_t>& sizes);  // "SLOTS=1 and 2".
 nlohmann::json ladder_json(const NightRow& row);
 
 // A section with each ladder among the rows, and its plot. Empty if there is none.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 #include <chrono>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -41,6 +42,13 @@ std::string tag_of(const json& job, const char* name) {
   return tags == job.end() || !tags->is_object() ? "" : tags->value(name, "");
 }
 
+uint64_t count_of_skipped(const json& job) {
+  const std::string text = tag_of(job, kSkippedTag);
+  uint32_t count = 0;
+  std::from_chars(text.data(), text.data() + text.size(), count);
+  return count;
+}
+
 // What stays the same from night to night while the file is edited.
 std::string identity_of(const json& job) {
   const std::string entry = tag_of(job, kEntryTag);
@@ -48,8 +56,10 @@ std::string identity_of(const json& job) {
                        : fmt::format("{}/{}", tag_of(job, kManifestTag), entry);
 }
 
+std::string first_line(const std::string& text) { return text.substr(0, text.find('\n')); }
+
 std::string outcome_of(const json& job) {
-  return job.contains("error") ? "not submitted" : verdict_label(job);
+  return has_only_an_error(job) ? "not submitted" : verdict_label(job);
 }
 
 void judge_row(NightRow& row, const json& job, bool require_covers) {
@@ -59,10 +69,9 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
   const bool matches = kinds.empty() ? verdict && verdict_name(*verdict) == row.expected
                                      : std::ranges::count(kinds, result.kind) > 0;
   const std::vector<std::string>& missed = result.missed_covers;
-  if (job.contains("error")) {
-    const std::string error = job.at("error");
+  if (has_only_an_error(job)) {
     row.standing = NightRow::kNotSubmitted;
-    row.problem = error.substr(0, error.find('\n'));
+    row.problem = first_line(job.at("error"));
     row.findings.clear();
   } else if (!matches) {
     row.standing = !verdict || verdict == Verdict::kIncomplete ? NightRow::kUndecided : NightRow::kUnexpected;
@@ -124,6 +133,10 @@ std::string run_of(const json& job) {
   return run.substr(run.find('/') + 1);
 }
 
+bool has_only_an_error(const json& job) {
+  return job.contains("error") && verdict_in(job) != Verdict::kViolation;
+}
+
 uint64_t id_of(const json& job) { return std::stoull(job.at("job").get<std::string>()); }
 
 void drop_replaced(std::vector<json>& jobs, const std::vector<RunState>& runs) {
@@ -164,6 +177,12 @@ size_t Night::count(NightRow::Standing standing) const {
 std::string skipped_sentence(uint64_t count) {
   return count == 0 ? ""
                     : fmt::format("Skipped {} that a `require` excludes.", counted(count, "combination"));
+}
+
+std::string skipped_beside(const json& job) {
+  const uint64_t count = count_of_skipped(job);
+  if (count == 0) return "";
+  return fmt::format("{} Nothing is known of {}", skipped_sentence(count), tag_of(job, kSkippedParamsTag));
 }
 
 std::string Night::not_submitted() const { return local ? "not checked" : "not submitted"; }
@@ -226,6 +245,8 @@ NightRow judge_job(const json& job, bool require_covers) {
     row.findings.push_back(note);
   if (const std::string note = other_text_note(job); !note.empty() && !row.findings.empty())
     row.findings.push_back(note);
+  if (job.contains("error"))
+    row.findings.push_back("Its text no longer compiles: " + first_line(job.at("error")));
   row.weakenings = weakening_findings(job);
   judge_row(row, job, require_covers);
   return row;
@@ -265,6 +286,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
   for (const JobPair& pair : pair_with_earlier(jobs, before, labelled_runs_too)) {
     present.insert(identity_of(*pair.first));
     night.time.add(*pair.first);
+    night.skipped += count_of_skipped(*pair.first);
     night.rows.push_back(judge_pair(pair, require_covers, statements_of));
   }
   fold_ladders(night.rows, judge_rungs(before, require_covers));

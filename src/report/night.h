@@ -24,6 +24,8 @@ inline constexpr const char* kRunTag = "run";
 inline constexpr const char* kEntryTag = "entry";
 inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
+inline constexpr const char* kSkippedTag = "skipped";
+inline constexpr const char* kSkippedParamsTag = "skipped_params";
 
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";
 
@@ -44,6 +46,10 @@ bool is_date(const std::string& text);
 
 // The night, or the label, that a job of a manifest was submitted under. Empty for any other job.
 std::string run_of(const nlohmann::json& job);
+
+// Whether all that there is to tell of a job, or of an entry to submit, is its `error`. A violation that was
+// found before an upgrade stands, even if the new release refuses its text.
+bool has_only_an_error(const nlohmann::json& job);
 
 uint64_t id_of(const nlohmann::json& job);
 
@@ -112,6 +118,9 @@ struct Night {
 
 // "Skipped 2 combinations that a `require` excludes." Empty if there are none.
 std::string skipped_sentence(uint64_t count);
+
+// That sentence for the sweep that this job is the first of, with their parameters.
+std::string skipped_beside(const nlohmann::json& job);
 
 // One job against what was expected of it. A job without an expectation is expected to be safe.
 NightRow judge_job(const nlohmann::json& job, bool require_covers);

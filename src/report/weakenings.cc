@@ -10,6 +10,7 @@
 #include "language/traverse.h"
 #include "merge/usage.h"
 #include "report/length_text.h"
+#include "report/stored_result.h"
 #include "report/verdict_text.h"
 
 namespace ringcheck {
@@ -129,8 +130,14 @@ std::string further_assumptions(const std::vector<json>& weakenings, const json&
   return phrases.empty() ? "" : fmt::format(" That also assumes: {}.", fmt::join(phrases, "; "));
 }
 
+// An upgrade can come between a job and its weakenings.
+bool is_of_other_fabric(const json& weakening, const json& safe) {
+  return weakening.contains("fabric_version") && fabric_version_of(safe) != weakening.at("fabric_version");
+}
+
 bool holds_alike(const json& weakening, const json& safe) {
-  return weakening.value("verdict", json()) == "safe" && added("caveats", weakening, safe).empty();
+  return weakening.value("verdict", json()) == "safe" && added("caveats", weakening, safe).empty() &&
+         !is_of_other_fabric(weakening, safe);
 }
 
 std::string finding_of(const json& weakening, const json& safe) {
@@ -138,6 +145,14 @@ std::string finding_of(const json& weakening, const json& safe) {
   const std::string what =
       setting_text(weakening) + (job.is_null() ? "" : fmt::format(" (job {})", job.get<std::string>()));
   const json verdict = weakening.value("verdict", json());
+  if (is_of_other_fabric(weakening, safe)) {
+    const uint32_t version = weakening.at("fabric_version");
+    return fmt::format(
+        "With {} the result was {}, but on the {} version {} of the fabric, not on this result's version {}. "
+        "Submit it again to compare.",
+        what, verdict_label(weakening), version < fabric_version_of(safe) ? "older" : "newer", version,
+        fabric_version_of(safe));
+  }
   if (verdict == "safe") {
     return fmt::format("It stays safe with {}, but with more caveats: {}{}", what,
                        fmt::join(added("caveats", weakening, safe), " "),
@@ -248,6 +263,7 @@ json weakening_json(const std::string& name, const std::string& value, const jso
 void add_outcome(json& weakening, const json& result) {
   for (const char* key : {"verdict", "reason", "violation", "states"}) weakening[key] = result.at(key);
   for (const char* key : {"caveats", "assumptions"}) weakening[key] = result.value(key, json::array());
+  if (verdict_in(result)) weakening["fabric_version"] = result.value("fabric_version", kFirstFabric);
 }
 
 std::vector<std::string> weakening_findings(const json& job) {

@@ -173,3 +173,27 @@ def test_running_out_of_memory_is_not_the_incomplete_that_was_expected(tmp_path)
     for limit, status in ({"max_states": 100}, 0), ({}, 3):
         (tmp_path / "m.json").write_text(json.dumps({"jobs": [{**job, **limit}]}))
         run("check", tmp_path / "m.json", "--memory", "256MiB", "--disk", 0, "--workers", 2, status=status)
+
+
+@pytest.mark.parametrize("words", [
+    ["nightly", "m.json", "--signoff", ""], ["nightly", "m.json", "--night", ""],
+    ["nightly", "--signoff=", "m.json"], ["report", ""], ["report", "--user", ""],
+    ["status", "--cluster", ""], ["submit", "a.ring", "--key", ""], ["replay", "t.json", "--on", ""],
+    ["witness", "a.ring", "--cover", ""], ["down", "--dir", ""]])
+def test_no_command_takes_an_empty_argument(words, tmp_path):
+    said = run(*words, status=2, cwd=tmp_path).stderr
+    assert ("argument 2 is empty" if len(words) == 2 else "its value is missing") in said
+
+
+@pytest.mark.parametrize("words", [
+    ["witness", "a.txt", "--events=a.txt"], ["witness", "a.txt", "--events=out", "--html=./out"],
+    ["report", "--signoff=out", "--junit=out"]])
+def test_events_and_folders_are_outputs_too(words, tmp_path):
+    shutil.copy(WEAK_SAFE, tmp_path / "a.txt")
+    assert "names the same file" in run(*words, status=2, cwd=tmp_path).stderr
+    assert (tmp_path / "a.txt").read_text() == WEAK_SAFE.read_text() and not (tmp_path / "out").exists()
+
+
+def test_a_manifest_is_read_whole_or_refused(tmp_path):
+    (tmp_path / "m.json").write_text('{"jobs": [{"file": "%s"}]}\0{"jobs": []}' % WEAK_SAFE)
+    assert "NUL" in run("check", tmp_path / "m.json", status=2).stderr

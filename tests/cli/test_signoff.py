@@ -107,3 +107,68 @@ def test_a_file_in_the_folders_place_is_refused_before_any_job(cluster, tmp_path
     (tmp_path / "pages").write_text("kept")
     done = run("nightly", ROOT / "examples/night.json", "--signoff", tmp_path / "pages", cluster, status=2)
     assert "--signoff needs a folder" in done.stderr and (tmp_path / "pages").read_text() == "kept"
+
+
+TINY = """param BUG = false; param N = 1; param M = 1; require N < 9;
+fabric { } host h { mem x: 0..9; } process p on h { x = N; if (x > 1) { x = 0; } assert(!BUG); }
+"""
+
+
+@pytest.fixture
+def tiny(tmp_path):
+    (tmp_path / "tiny.ring").write_text(TINY)
+    return tmp_path / "pages/tiny.html"
+
+
+@pytest.mark.parametrize("slip", [["--night"], ["--user", ""], ["--no-such"], ["--junit", "no/folder/a.xml"]])
+def test_no_slip_in_the_options_leaves_a_green_page(sign_off, cluster, tiny, tmp_path, slip):
+    sign_off({"file": "tiny.ring"}, status=0, options=["--html", tmp_path / "night.html"])
+    assert "summary whole" in tiny.read_text()
+    run("nightly", "m.json", cluster, "--signoff", "pages", "--html=night.html", *slip,
+        status=2, cwd=tmp_path)
+    assert "The last run failed" in tiny.read_text()
+    assert "ringcheck failed" in (tmp_path / "night.html").read_text()
+
+
+@pytest.mark.parametrize("name, params, status", [
+    ("./tiny.ring", {"BUG": True}, 1), ("link.ring", {"BUG": True}, 1), ("{}/tiny.ring", {"NONSENSE": 1}, 2)])
+def test_a_failure_under_another_name_makes_it_red(sign_off, tiny, tmp_path, name, params, status):
+    (tmp_path / "link.ring").symlink_to("tiny.ring")
+    sign_off({"file": "tiny.ring"}, {"file": name.format(tmp_path), "params": params}, status=status)
+    pages = [page.read_text() for page in tiny.parent.iterdir()]
+    assert all("summary open" in page for page in pages) and "1 of 2 variants proved" in "".join(pages)
+
+
+def test_a_page_takes_the_place_of_no_other_output(sign_off, tiny):
+    tiny.parent.mkdir()
+    sign_off({"file": "tiny.ring"}, status=0, options=["--html", tiny])
+    assert "Sign-off" not in tiny.read_text() and "Sign-off" in tiny.with_name("tiny~2.html").read_text()
+
+
+def test_a_ladder_names_the_sizes_of_each_claim(sign_off, browser, tiny):
+    sign_off({"file": "tiny.ring", "grow": "N=1..3", "params": {"M": "2*N+1"}}, status=0)
+    text = read(browser, tiny)[1]
+    [caveat] = [line for line in text.splitlines() if "never reached" in line]
+    assert caveat.endswith("[row 1 with N=1]") and "M grows with it, and is 3 at 1, 5 at 2 and 7 at 3" in text
+
+
+def test_it_names_what_a_require_excludes(sign_off, cluster, browser, tiny, tmp_path):
+    sign_off({"file": "tiny.ring", "params": {"N": [2, 512]}}, status=0)
+    said = run("report", tmp_path.name, "--signoff", tiny.parent, cluster, status=0).stdout
+    assert "Skipped 1 combination" in said and "Nothing is known of N=512." in read(browser, tiny)[1]
+
+
+def test_it_says_when_its_lines_are_those_of_another_text(sign_off, tiny, tmp_path):
+    sign_off({"file": "tiny.ring"}, status=0)
+    (tmp_path / "tiny.ring").write_text("// A remark.\n" + TINY)
+    sign_off({"file": "tiny.ring"}, status=0)
+    assert "The line numbers and the trace are those of job" in tiny.read_text()
+
+
+def test_an_old_bug_is_green_only_if_it_is_caught(sign_off, browser, tiny):
+    sign_off(*({"file": "tiny.ring", "params": {"BUG": bug}, "expect": "violation"} for bug in (True, False)),
+             status=1)
+    browser.get(tiny.as_uri())
+    assert [(badge.text.split(":")[0], badge.get_attribute("class"))
+            for badge in browser.find_elements(By.CSS_SELECTOR, ".badge")] == [
+        ("caught", "badge safe"), ("missed", "badge violation")]

@@ -429,6 +429,27 @@ TEST_F(Store, AResultThatCannotBeSavedHoldsUpNoOther) {
   EXPECT_EQ(fates[2].get_future().get(), WriteFate::kSaved);
 }
 
+TEST_F(Store, ASafeThatRunsAgainUnderAnotherBuildGetsNewWeakenings) {
+  JobLog& log = replicas_[0]->log;
+  const Submission asked{
+      .user = "ada", .key = "k", .params = "{}", .assumptions = true, .weakenings = {{"fabric.cpu", "arm"}}};
+  const JobId job = store(0).submit({{asked, {{{"a.ring", ""}}, {}}}}).at(0);
+  const JobId old = submit("stands for its weakened job");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  log.append([&](const JobIndex& index) {
+    if (index.find(job)->ending) return Change();
+    return Change{
+        .endings = {
+            {.job = job, .verdict = "safe", .build = "old", .weakened = {old}, .searched_by = {{"w", "1"}}}}};
+  });
+  store(0).revoke(std::vector<WorkerRevocation>{{.name = "w"}});
+  JobResult again = kSafeResult;
+  again.attempt = 1;
+  store(0).save_results({{job, again}}, 1);
+  EXPECT_THAT(log.read([&](const JobIndex& index) { return index.find(job)->ending.value().weakened; }),
+              testing::ElementsAre(old + 1));
+}
+
 TEST_F(Store, AJobIsRefusedIfItsWeakenedJobsWouldNotFitAnEntry) {
   JobStore::NewJob job{
       {.user = "ada", .key = "k", .assumptions = true, .weakenings = {{"fabric.cpu", "arm"}}},

@@ -5,6 +5,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "language/program.h"
+#include "report/signoff.h"
+#include "report/weakenings.h"
+
 namespace ringcheck {
 namespace {
 
@@ -43,6 +47,72 @@ TEST(Night, ALimitOnTimeIsNeverAsExpected) {
     judge_night(night, {job}, {}, false, {});
     EXPECT_EQ(night.rows.at(0).standing, NightRow::kUndecided);
   }
+}
+
+std::string page_of(const std::vector<nlohmann::json>& jobs) {
+  Night night;
+  judge_night(night, jobs, {}, false, {});
+  const auto sources_of = [](const std::string&) { return std::vector<SourceHash>{{"a.ring", "00"}}; };
+  return signoff_pages(night, jobs, sources_of).begin()->second;
+}
+
+nlohmann::json on_fabric(nlohmann::json job, uint32_t version) {
+  job.update({{"state", "finished"}, {"fabric_version", version}});
+  return job;
+}
+
+TEST(Night, NoPageIsGreenForAnOlderFabric) {
+  using testing::HasSubstr;
+  const nlohmann::json newest = on_fabric(safe_job(1, "a"), kFabricVersion);
+  EXPECT_THAT(page_of({newest}), HasSubstr("summary whole"));
+  for (uint32_t version = kFirstFabric; version < kFabricVersion; ++version) {
+    EXPECT_THAT(page_of({newest, on_fabric(safe_job(2, "b"), version)}),
+                testing::AllOf(HasSubstr("summary open"), HasSubstr("Run the night again. [row 2]"),
+                               HasSubstr("may end differently. [row 2]")));
+  }
+}
+
+TEST(Night, ASafeVouchesForNoWeakeningOfAnotherFabric) {
+  using testing::HasSubstr;
+  const auto with_weakening = [](uint32_t own, uint32_t weakened) {
+    nlohmann::json job = on_fabric(safe_job(1, "a"), own);
+    job["weakenings"] = {weakening_json("fabric.loss", "2", "2")};
+    add_outcome(job["weakenings"][0], on_fabric(safe_job(2, "a"), weakened));
+    return job;
+  };
+  const auto told = [&](uint32_t own, uint32_t weakened) {
+    return judge_job(with_weakening(own, weakened), false).weakenings;
+  };
+  EXPECT_THAT(told(kFabricVersion, kFabricVersion), testing::ElementsAre(HasSubstr("It stays safe")));
+  EXPECT_THAT(told(kFabricVersion, kFabricVersion - 1), testing::ElementsAre(HasSubstr("the older version")));
+  EXPECT_THAT(told(kFabricVersion - 1, kFabricVersion), testing::ElementsAre(HasSubstr("the newer version")));
+  EXPECT_THAT(page_of({with_weakening(kFabricVersion, kFabricVersion - 1)}), HasSubstr("summary open"));
+}
+
+TEST(Night, AViolationStandsThoughItsTextNoLongerCompiles) {
+  nlohmann::json job = on_fabric(safe_job(1, "a"), kFabricVersion - 1);
+  job.update({{"verdict", "violation"},
+              {"violation", {{"kind", "final"}, {"summary", {"A word is wrong."}}}},
+              {"error", "a.ring:1: error: no such setting\nits line"}});
+  const NightRow row = judge_job(job, false);
+  EXPECT_EQ(row.standing, NightRow::kUnexpected);
+  EXPECT_EQ(row.verdict, "violation (final)");
+  EXPECT_THAT(row.findings, testing::ElementsAre("A word is wrong.", testing::HasSubstr("of the fabric"),
+                                                 testing::EndsWith("no such setting")));
+  EXPECT_THAT(page_of({job}), testing::HasSubstr("A word is wrong."));
+}
+
+TEST(Night, ALadderHasTheTimeOfAllItsRungs) {
+  std::vector<nlohmann::json> jobs;
+  for (const int size : {1, 2}) {
+    const WorkerTime time = {{{"opening", {{"searching", 10 * size}}}}, 1};
+    jobs.push_back(
+        nlohmann::json::parse(with_worker_time(safe_job(size, std::to_string(size)).dump(), time)));
+    jobs.back()["rung"] = {{"ladder", "l"}, {"parameter", "N"}, {"size", size}, {"asked", 2}};
+  }
+  Night night;
+  judge_night(night, jobs, {}, false, {});
+  EXPECT_EQ(night.rows.at(0).worker_seconds, 30);
 }
 
 TEST(Night, ItSaysWhereTheWorkersTimeWent) {

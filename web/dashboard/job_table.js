@@ -28,12 +28,14 @@ function noteCell(job) {
 
 // The jobs that weaken a `safe`: a link to each that does not hold, and a count of the rest.
 function weakenedCell({ weakenings }) {
-  const having = (verdict) => (weakenings ?? []).filter((item) => item.job && item.verdict === verdict);
+  const own = (weakenings ?? []).filter((item) => item.job && !item.other_build);
+  const having = (verdict) => own.filter((item) => item.verdict === verdict);
   const links = (words, items) => items.length === 0 ? [] : [words, ...items.flatMap((item, place) => [
     place > 0 ? ", " : "", html("a", { href: linkTo(`job/${item.job}`) }, weakeningLabel(item))]), ". "];
   const count = (words, items) => items.length === 0 ? [] : [`${items.length} ${words}. `];
   const parts = [...links("Breaks with ", having("violation")),
                  ...links("Unknown with ", having("incomplete")),
+                 ...links("Another build searched ", (weakenings ?? []).filter((item) => item.other_build)),
                  ...count("safe", having("safe")), ...count("unfinished", having(null))];
   return parts.length === 0 ? null : html("div", { class: "weakened" }, faint("Weaker fabrics: "), parts);
 }

@@ -84,9 +84,12 @@ function violationFindings(job) {
 }
 
 // `jobs` are those that the weakenings name.
-function weakenedJobs({ weakenings, caveats }, jobs) {
+function weakenedJobs({ weakenings, caveats, fabric_version: version }, jobs) {
   const outcome = (found) => {
     const more = (found.caveats ?? []).filter((caveat) => !caveats.includes(caveat));
+    if (found.verdict && found.fabric_version !== version) {
+      more.unshift(`That is on version ${found.fabric_version} of the fabric, not on version ${version}.`);
+    }
     return [verdictBadge(found), " job ", jobLink(found.job), more.length > 0 ? list("caveats", more) : null];
   };
   const row = (item) => [weakeningLabel(item),

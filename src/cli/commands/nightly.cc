@@ -39,7 +39,7 @@ struct NightlyOptions {
   ReportOptions report;
 };
 
-bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
+bool compiles(const json& entry_or_job) { return !has_only_an_error(entry_or_job); }
 
 // Without its errors, a ladder could pass on its lowest rung.
 bool is_to_wait_for(const json& job) { return compiles(job) || job.contains("rung"); }
@@ -100,8 +100,8 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     return status(jobs);
   }
   wait_for(client, jobs);
-  Night night = compare_night(client, {.manifest = manifest.name}, date, {.jobs = jobs}, options.report);
-  night.skipped = skipped;
+  const Night night =
+      compare_night(client, {.manifest = manifest.name}, date, {.jobs = jobs}, options.report);
   return write_report(client, night, jobs, options.report);
 }
 

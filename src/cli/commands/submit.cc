@@ -58,7 +58,7 @@ std::vector<json> submission_entries(const SubmitOptions& options, const std::st
   const size_t skipped = manifest.entries.size() - loaded.size();
   add_excluded_tops(loaded);
   std::vector<json> entries;
-  for (const auto& [listed, variant, error, rung] : loaded) {
+  for (const auto& [listed, variant, error, rung, left_out] : loaded) {
     if (error.empty()) {
       const auto place = listed - manifest.entries.data() + 1;
       entries.push_back(job_entry(listed->file, variant, options.limits, !options.no_reuse));

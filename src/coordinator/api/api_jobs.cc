@@ -30,6 +30,8 @@ void add_weakened_verdicts(json& job, const JobIndex& index) {
   for (json& item : job.at("weakenings")) {
     const Job* weakened = item.at("job").is_null() ? nullptr : index.find(parse_job_id(item.at("job")));
     item["verdict"] = weakened != nullptr && weakened->ending ? json(weakened->ending->verdict) : json();
+    if (!item["verdict"].is_null() && job.value("build", json()) != weakened->ending->build)
+      item["other_build"] = true;
   }
 }
 

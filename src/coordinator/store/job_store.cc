@@ -89,7 +89,9 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
                 Change& change) {
   if (ending.verdict == "safe" && !index.cancelled().contains(job.job)) {
     for (const auto& [name, value] : ending.weakenings.empty() ? job.weakenings : ending.weakenings) {
-      const Submission added = add_job(index, weakened_job(job, name, value, ending.finished_ms), change);
+      Submission weakened = weakened_job(job, name, value, ending.finished_ms);
+      if (ending.attempt > 0) weakened.key += fmt::format("/again-{}", ending.attempt);
+      const Submission added = add_job(index, std::move(weakened), change);
       ending.weakened.push_back(added.job);
       if (const std::optional<SavedResult> known = reused_ending(index, blobs, added))
         change.endings.push_back(*known);
@@ -530,7 +532,8 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
       if (ending.attempt < job.attempt()) continue;  // It was saved, and is void.
       if (job.early && ending.verdict != "violation")
         throw Refusal(kUnavailable, fmt::format("a trace of job {} has just been saved", ending.job));
-      if (weakens && (!job.voided || job.voided->ending.weakened.empty())) {
+      // A job that runs again keeps its weakenings, unless they are those of another build's `safe`.
+      if (weakens && (job.weakened().empty() || job.voided->ending.build != ending.build)) {
         add_ending(index, blobs_, job.submission, ending, change);
       } else {
         change.endings.push_back(ending);
