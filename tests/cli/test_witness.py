@@ -99,7 +99,7 @@ def test_bad_input_is_named(small, flags, message):
 
 def none_is_good(folder, text, *flags):
     (folder / "a.ring").write_text(text)
-    return one_line(run("witness", folder / "a.ring", "--seconds", 1, *flags, status=3).stderr)
+    return one_line(run("witness", folder / "a.ring", "--seconds", 3, *flags, status=3).stderr)
 
 
 def test_a_run_does_not_finish_in_a_false_final_even_one_that_a_late_write_brings(tmp_path):
