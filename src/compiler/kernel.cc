@@ -38,9 +38,12 @@ class KernelWriter {
     constexpr int64_t kEveryone = ~kStatusMask;
     code_.define("start", [&] {
       code_.note(kSpillNote, 0);
-      for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
-        if (program_.threads[thread].recovers) continue;
-        leave_unless_taken(code_.call(threads_[thread], entry_to_start(layout_.threads[thread])));
+      // As on the reference checker, every thread comes to its first step before any takes one.
+      for (const auto entry : {entry_to_try_start, entry_to_start}) {
+        for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+          if (program_.threads[thread].recovers) continue;
+          leave_unless_taken(code_.call(threads_[thread], entry(layout_.threads[thread])));
+        }
       }
       finish_step(code_.call(take_eager_steps_, kEveryone));
     });

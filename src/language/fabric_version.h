@@ -1,5 +1,5 @@
-// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 6, the rules of 0.1.0 to
-// 0.6.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
+// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 7, the rules of 0.1.0 to
+// 0.7.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
 // fabric need to follow them.
 #pragma once
 
@@ -8,7 +8,7 @@
 namespace ringcheck {
 
 inline constexpr uint32_t kFirstFabric = 1;
-inline constexpr uint32_t kFabricVersion = 7;
+inline constexpr uint32_t kFabricVersion = 8;
 
 // All that the versions differ in, but for defaults, which are in the rows of tables/settings.h. Each switch
 // is off in the newest version. A rule that only adds violations needs none, since old traces still end in
@@ -70,6 +70,19 @@ struct OldRules {
   bool errors_end_reads = false;         // A responder forgets an accepted read as its requester fails.
   bool old_writes_split_atomics =
       false;  // After a fresh reset, an update holds up none of its own connection.
+  // On in versions 1 to 7.
+  bool asks_who_looks =
+      false;  // Orphans, strays and buffered calls exist only where the text seems to see them.
+  bool arm_shows_calls = false;  // Under `cpu = arm`, other threads see each call at once.
+  bool silence_spares_requests =
+      false;                          // An end that falls silent after the death completes all that it has.
+  bool denials_ignore_order = false;  // An orphan's waits for all atomics, and a late packet's for none.
+  bool sends_take_places = false;     // Under `arrival = any` too, at an end that posts no write.
+  bool threads_own_their_goals =
+      false;                          // `progress(NAME)` does not serve the goal of the thread of that name.
+  bool lifted_goals_vanish = false;   // An `abort for` a goal that constants exempt is a plain `abort`.
+  bool finish_awaits_clocks = false;  // `fair finish` takes a timer's clock for a process.
+  bool exempt_runs_hang = false;      // A run puts off an `abort` even once its duty is exempt.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -93,6 +106,10 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.death_stops_requests = old.resets_start_low = old.ends_are_sure = version <= 5;
   old.infers_intent = old.death_ends_service = version <= 6;
   old.giving_up_drops_results = old.errors_end_reads = old.old_writes_split_atomics = version <= 6;
+  old.asks_who_looks = old.arm_shows_calls = old.silence_spares_requests = version <= 7;
+  old.denials_ignore_order = old.sends_take_places = version <= 7;
+  old.threads_own_their_goals = old.lifted_goals_vanish = version <= 7;
+  old.finish_awaits_clocks = old.exempt_runs_hang = version <= 7;
   return old;
 }
 

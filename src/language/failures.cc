@@ -24,7 +24,7 @@ bool leaves_orphans(const Program& program, EndId end) {
     return at.code == Code::kPost || at.code == Code::kFailed || at.code == Code::kDrained;
   };
   return !program.old.errors_end_reads && end_has_instruction(program, end, reads_a_region) &&
-         end_has_instruction(program, peer_of(end), shows_error);
+         (!program.old.asks_who_looks || end_has_instruction(program, peer_of(end), shows_error));
 }
 
 bool resends_reads(const Program& program, EndId end) {

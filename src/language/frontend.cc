@@ -149,11 +149,15 @@ Program build_program(const Variant& variant) {
 
 void require_goal(const Program& program) {
   const auto owes_no_work = [](const Thread& thread) { return thread.is_service || thread.is_clock; };
-  const auto owes_no_message = [&](const Stream& stream) {
-    if (stream.exemption == kNone) return stream.messages == 0;
-    return stream.messages == 0 || program.exprs[program.exemptions[stream.exemption].holds].range.low > 0;
+  const auto is_lifted = [&](uint32_t exemption) {
+    return exemption != kNone && program.exprs[program.exemptions[exemption].holds].range.low > 0;
   };
-  const auto is_statement = [](const ProgressGoal& goal) { return goal.stream == kNone && !goal.is_end; };
+  const auto owes_no_message = [&](const Stream& stream) {
+    return stream.messages == 0 || is_lifted(stream.exemption);
+  };
+  const auto is_statement = [&](const ProgressGoal& goal) {
+    return goal.stream == kNone && !goal.is_end && !is_lifted(goal.exemption);
+  };
   const bool has_goal =
       program.old.infers_intent ? program.has_progress : std::ranges::any_of(program.goals, is_statement);
   if (!has_goal && std::ranges::all_of(program.threads, owes_no_work) &&

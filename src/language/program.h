@@ -130,9 +130,9 @@ constexpr EndId peer_of(EndId end) { return end ^ 1U; }
 
 // Whether an end's requests can leave strays: copies of themselves, and responses. See passes/strays.cc.
 struct Strays {
-  bool can_meet_reset = false;  // The peer has a `reset`, or this end has and the peer can fail.
-  bool peer_resets = false;     // The former.
-  bool are_heeded = false;      // It can matter if a request gets another's answer.
+  bool are_kept = false;        // They can meet a reset, or a thread can act on a false `drained`.
+  bool can_meet_reset = false;  // Either end has a `reset` that keeps its number.
+  bool peer_resets = false;     // The peer has.
   bool are_followed = false;    // This search has their steps. Else it only notes where they meet a reset.
   uint32_t copies = 0;          // How many it keeps. None, if the peer never resets.
   bool are_exact = false;       // Each copy is of a packet that was taken, and does the same.
@@ -331,7 +331,9 @@ struct Instruction {
   bool lingers = false;       // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;       // A later store of its thread has passed it. See passes/late_loads.cc.
   bool follows_pick = false;  // It is in a copy of the code behind an `any`. See passes/picks.cc.
-  uint32_t left_timers = 0;   // A bit for each that its thread has left here. See passes/left_timers.cc.
+  bool shows_at_once =
+      false;                 // Other threads see this call ahead of earlier stores. See passes/verb_order.cc.
+  uint32_t left_timers = 0;  // A bit for each that its thread has left here. See passes/left_timers.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
@@ -356,7 +358,18 @@ struct BufferedCall {
   Code code = Code::kPoll;
   EndId end = 0;
   bool is_shared = false;  // That goes for other threads, and not just for the adapter.
+  // For those alone, and only until the store right before it has reached memory. It follows the adapter's.
+  bool passes_stores = false;
 };
+
+inline bool counts_for(const BufferedCall& call, const Instruction& at, EndId end) {
+  return call.code == at.code && call.end == end && !(call.passes_stores && at.shows_at_once);
+}
+
+// A post that is still buffered joins the next connection.
+inline bool is_undone_by_reset(const BufferedCall& call, EndId end) {
+  return call.end == end && call.code != Code::kPost;
+}
 
 // The kinds of fault, each with its own budget.
 enum Budget : uint8_t { kLosses, kLinkFailures, kNicFailures, kCrashes, kBudgets };
@@ -652,12 +665,15 @@ inline uint32_t pool_rung_by(const Program& program, const Instruction& at) {
 // As a viewer of calls, in place of a thread.
 inline constexpr uint32_t kTheAdapter = kNone;
 
-// As Thread::buffered_call(), but kNone if the viewer sees that call at once.
+// An index in Thread::buffered_calls, or kNone if the viewer sees that call at once.
 inline uint32_t call_hidden_from(const Program& program, uint32_t viewer, uint32_t thread, Code code,
                                  EndId end) {
-  const Thread& caller = program.threads[thread];
-  const uint32_t call = viewer == thread ? kNone : caller.buffered_call(code, end);
-  return call != kNone && (viewer == kTheAdapter || caller.buffered_calls[call].is_shared) ? call : kNone;
+  const std::vector<BufferedCall>& calls = program.threads[thread].buffered_calls;
+  const auto found = std::ranges::find_if(calls, [&](const BufferedCall& call) {
+    return call.code == code && call.end == end &&
+           (viewer == kTheAdapter ? !call.passes_stores : call.is_shared);
+  });
+  return viewer == thread || found == calls.end() ? kNone : found - calls.begin();
 }
 
 // Whether the end's atomics can run ahead of its earlier words, unless they are `strict`.

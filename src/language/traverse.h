@@ -79,14 +79,16 @@ void walk(const Thread& thread, Pc start, GoesOn goes_on) {
 }
 
 // Under `arrival = any`, how many of this end's words its peer's placement queue holds: `unplaced` of its
-// longest writes. Otherwise 0, as it is for an end that posts no write.
+// longest writes. A `send` counts as a write of one word. Otherwise 0, as it is for an end that posts
+// neither.
 inline uint32_t unordered_places(const Program& program, EndId end) {
+  const bool counts_sends = !program.old.sends_take_places && !program.queue_pair_of(end).has_pieces();
   uint32_t longest = 0;
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
-      if (at.code == Code::kPost && is_write(at.post.verb) && std::ranges::count(at.pick.ids, end) != 0) {
-        longest = std::max(longest, at.post.words);
-      }
+      if (at.code != Code::kPost || std::ranges::count(at.pick.ids, end) == 0) continue;
+      if (is_write(at.post.verb)) longest = std::max(longest, at.post.words);
+      if (is_send(at.post.verb) && counts_sends) longest = std::max(longest, 1U);
     }
   }
   return program.queue_pair_of(end).any_arrival ? longest * program.queue_pair_of(end).unplaced : 0;

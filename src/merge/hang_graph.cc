@@ -244,6 +244,34 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
   return fair;
 }
 
+// A shutdown has begun once the fabric and the store buffers alone can bring it about.
+HangGraph HangGraph::without_shutdowns(uint32_t states) const {
+  Links back;
+  for (const Arc& step : steps_) {
+    if (step.deed.thread == kNone) back.emplace_back(step.to, step.from);
+  }
+  const std::vector<bool> has_begun = reached_from(exempt_, back, states);
+  HangGraph rest = *this;
+  rest.exempt_.clear();
+  erase_steps(rest.steps_, rest.servings_, [&](const Arc& step) { return has_begun[step.to]; });
+  for (uint32_t state = 0; state < states; ++state) {
+    if (has_begun[state]) rest.add_step(state, state, {}, {});  // So that it is not quiet.
+  }
+  return rest;
+}
+
+bool HangGraph::are_shut_down(const Program& program, const std::vector<uint32_t>& set_of,
+                              const std::vector<bool>& sets) const {
+  if (exempt_.empty() || !has_cuts() || program.old.exempt_runs_hang) return false;
+  const uint32_t states = set_of.size();
+  std::vector<bool> is_owed = quiet_states(steps_, states);
+  for (const uint32_t state : exempt_) is_owed[state] = false;
+  for (uint32_t state = 0; state < states; ++state) {
+    if (is_owed[state] && sets[set_of[state]]) return false;
+  }
+  return without_shutdowns(states).find_hang(program, states).empty();
+}
+
 std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
   boost::adjacency_list<> graph(states);
   for (const Arc& step : steps_) {
@@ -261,6 +289,7 @@ bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const
     erase_steps(settled.steps_, settled.servings_, stalls);
     return settled.may_hide_fair_run(program, states);
   }
+  if (!exempt_.empty() && without_shutdowns(states).may_hide_fair_run(program, states)) return true;
   const std::vector<uint32_t> set_of = find_sets(states);
   const std::vector<bool> is_quiet = quiet_states(steps_, states);
   std::vector<bool> has_move(std::ranges::max(set_of) + 1);
@@ -293,6 +322,7 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) 
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
   const std::vector<bool> is_hang = fair_sets(set_of, sets);
+  if (are_shut_down(program, set_of, is_hang)) return {};
 
   Links links;
   for (const Arc& step : steps_) {

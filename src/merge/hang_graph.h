@@ -11,6 +11,10 @@
 // An `abort` that has goals of its own is put off only while they are served. So if a hang can reach one, it
 // also has a step that serves one of those goals. That too stays true as a set grows.
 //
+// A run puts nothing off once the duty is exempt. But a shutdown that is still to come rescues nothing. So a
+// set whose quiet states are all exempt is a hang only if there would be one without the steps that lead to
+// an exemption.
+//
 // A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
 // for loading old values.
 #pragma once
@@ -55,6 +59,7 @@ class HangGraph {
   void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served);
   // The thread's step, which begins at that instruction, ends the run.
   void add_cut(uint32_t from, uint32_t thread, const Instruction& at);
+  void add_exempt(uint32_t state) { exempt_.push_back(state); }
   bool has_cuts() const { return !cuts_.empty(); }
   size_t bytes() const {
     return (steps_.size() + cuts_.size()) * kBytesPerStep + servings_.size() * sizeof(Serving);
@@ -96,11 +101,16 @@ class HangGraph {
   // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them.
   void drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
   std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
+  HangGraph without_shutdowns(uint32_t states) const;
+  // Whether only the exemption keeps the runs of each of those sets from an end.
+  bool are_shut_down(const Program& program, const std::vector<uint32_t>& set_of,
+                     const std::vector<bool>& sets) const;
 
   std::vector<Arc> steps_;
   std::vector<std::pair<uint32_t, uint32_t>> cuts_;
   std::vector<std::pair<uint32_t, const Instruction*>> aborts_;  // Each with its state.
   std::vector<Serving> servings_;
+  std::vector<uint32_t> exempt_;
   // By the thread and the goals of the `abort`.
   std::map<std::pair<uint32_t, std::vector<uint32_t>>, std::vector<uint32_t>> states_giving_up_;
 };

@@ -251,6 +251,10 @@ class ModelLimits {
     add_if(an_end([&](EndId id, const EndUsage& end) { return outlives_death(program_, id) && lends(end); }),
            "a dead adapter uses a request's words only while it still owes that a completion");
     add_if(an_end([&](EndId id, const EndUsage& end) {
+             return outlives_death(program_, id) && !end.posts.empty();
+           }),
+           "a dead adapter sends nothing that is posted after its death");
+    add_if(an_end([&](EndId id, const EndUsage& end) {
              return can_die(program_, id) && !outlives_death(program_, id) && (lends(end) || looks(end));
            }),
            fmt::format("{}a dead adapter reads no source, lands no result and makes no `OK` completion",

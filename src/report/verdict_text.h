@@ -30,7 +30,7 @@ std::string verdict_text(const nlohmann::json& job, const TextStyle& style);
 // Of a job with `bounds`: a line for the fabric, and one for each group of queue pairs that are alike.
 std::vector<std::string> settings_lines(const nlohmann::json& job);
 
-// "fabric 7, build 0.7.0+1f2e."
+// "fabric 8, build 0.8.0+1f2e."
 std::string version_text(const nlohmann::json& job);
 
 // The settings, the bounds that made a step wait, and the assumptions.

@@ -196,3 +196,25 @@ def test_a_hang_behind_a_write_to_device_memory_is_met_in_its_first_level(tmp_pa
     usual, plain = (run_json("check", tmp_path / "a.ring", *options, status=1)[0]["violation"]
                     for options in ([], ["--without", "due-deliveries"]))
     assert usual["minimal"] and usual["depth"] == plain["depth"]
+
+
+# An invariant makes each word's step one of its own. The hang needs none of them, only a loss.
+BESIDE_WATCHED_WORDS = {
+    "placed": """qp bulk: tx <-> rx { reliable = true; placement = word; } qp q: tx <-> rx { path = 1; }
+        process p on tx { write(bulk, rx.m[0], {1 for i in 0..9}); recv(q); }
+        service s on rx { send(q, 1); }
+        invariant rx.m[9] <= rx.m[0];""",
+    "fetched": """qp q: tx <-> rx;
+        process p on tx { write_from(q, rx.m[0], m[0], words = 8, imm = 1); if (poll(q) == OK) { m[0] = 1; } }
+        process r on rx { recv(q); assert(m[0] == 0); }
+        invariant tx.m[0] < 2;"""}
+
+
+@pytest.mark.parametrize("words", BESIDE_WATCHED_WORDS)
+@pytest.mark.parametrize("options", [[], ["--exhaustive"]])
+def test_a_hang_behind_a_time_out_waits_for_no_watched_word(tmp_path, words, options):
+    hosts = "fabric { loss = 1; } host tx { mem m[10]: 0..2; } host rx { mem m[10]: 0..2; }"
+    (tmp_path / "a.ring").write_text(hosts + BESIDE_WATCHED_WORDS[words])
+    found, literal = violation(tmp_path / "a.ring", *options), violation(tmp_path / "a.ring", "--literal")
+    assert found["kind"] == literal["kind"] == "stuck"
+    assert found["minimal"] and found["depth"] <= literal["depth"]

@@ -20,7 +20,7 @@ from worker_support import await_line, start_worker, workers
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
-FABRIC = 7
+FABRIC = 8
 WORKERS = 3
 JOBS_A_STAGE = 30
 PLANS = ("all at once", "scheduler first", "scheduler last", "workers first", "crashes")

@@ -93,5 +93,5 @@ def test_no_result_of_the_older_fabric_is_reused(cluster):
     assert OLDER_FABRIC in " ".join(row["findings"])
     job, = cluster.jobs(*night)
     assert job["job"] not in cluster.ids.values()
-    assert cluster.jobs("wait", job["job"])[0]["fabric_version"] == 7
+    assert cluster.jobs("wait", job["job"])[0]["fabric_version"] == 8
     assert cluster.jobs(*night)[0]["job"] == job["job"]

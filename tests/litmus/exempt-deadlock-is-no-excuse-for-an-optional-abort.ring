@@ -1,8 +1,8 @@
-// After a fault the lane is dead. A watchdog gives up, unless a shutdown comes first. Every run is finite, and
-// its only deadlock is exempt, so a proof may not take the `abort` for a way out.
+// After a fault the lane is dead. A watchdog may give up, but only behind a shutdown, which rescues nothing. Every run is
+// finite, and its only deadlock is exempt, so a proof may not take the `abort` for a way out.
 // expect: violation stuck
-// expect with MAY_STOP=false: safe
-param MAY_STOP = true;
+// expect with AWAITS_STOP=false: safe
+param AWAITS_STOP = true;
 
 fabric { loss = 1; }
 may_abort loss > 0;
@@ -15,7 +15,10 @@ qp q: a <-> b;
 stream messages: 1;
 
 service sender on a { flush(q); if (poll(q) == OK) { deliver(messages, 1); } }
-service operator on a { await (failed(q)); stop = MAY_STOP; }
-service watchdog on a { await (failed(q)); if (!stop) { abort; } }
+service operator on a { await (failed(q)); stop = true; }
+service watchdog on a {
+  await (AWAITS_STOP ? stop : failed(q));
+  choose { when (true) { abort; } when (stop) { } }
+}
 
 exempt messages when a.stop;

@@ -3,11 +3,11 @@
 
 fabric { }
 
-host tx { mem old: mod 2; }
+host tx { }
 host rx { mem x: mod 2; }
 
-qp q: tx <-> rx { depth = 1; stale = 2; reuse = same; atomics = any; }
+qp q: tx <-> rx { depth = 1; stale = 2; reuse = same; }
 
 service sender on tx {
-  loop { fetch_add(q, rx.x, 1, old); reset(q); progress; }
+  loop { write(q, rx.x, 1); reset(q); progress; }
 }

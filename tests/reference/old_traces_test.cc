@@ -62,6 +62,20 @@ TEST(OldTraces, KeepTheirAbortsAndWhatTheirCodeOwed) {
   }
 }
 
+TEST(OldTraces, KeepTheirCallsTheirDenialsAndTheirGoals) {
+  for (const char* name : {"arm-call-shows-at-once", "late-denial-drops-an-atomic", "abort-beside-a-shutdown",
+                           "abort-for-a-lifted-goal", "goal-named-as-a-thread", "finish-awaits-a-clock"}) {
+    Trace trace = trace_of("0.7.0", name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+    trace.variant.fabric = kFabricVersion;
+    EXPECT_THROW(replay(build_program(trace.variant), trace), std::runtime_error) << name;
+  }
+  for (const char* name : {"end-falls-silent", "orphan-of-the-last-region"}) {
+    const Trace trace = trace_of("0.7.0", name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+  }
+}
+
 TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
   for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
     const Trace trace = trace_of("0.3.0", name);

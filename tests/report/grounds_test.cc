@@ -171,6 +171,12 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
               Not(HasSubstr("no `OK` completion")));
 }
 
+TEST(Grounds, ADeathIsAssumedToStopLaterPosts) {
+  const std::string phrase = "sends nothing that is posted after its death";
+  EXPECT_THAT(assumed_of(two_hosts_with("nic_failures = 1;", "write(q, b.x, 1);")), HasSubstr(phrase));
+  EXPECT_THAT(assumed_of(two_hosts_with("loss = 1;", "write(q, b.x, 1);")), Not(HasSubstr(phrase)));
+}
+
 TEST(Grounds, AnAdapterWhoseUnseenReceivesCannotBeCountedIsRefused) {
   const auto build = [](const std::string& ends) {
     const std::string text = R"(param N = 1; fabric { } host a { } host b { } qp side: a <-> b { path = 1; }

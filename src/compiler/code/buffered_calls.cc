@@ -2,19 +2,19 @@
 
 namespace ringcheck::compiler {
 
-Value buffer_call(const Codegen& codegen, uint32_t thread, Code code, EndId end, Value taken) {
+Value buffer_call(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end, Value taken) {
   const ThreadLayout& state = codegen.layout.threads[thread];
-  const uint32_t call = codegen.program.threads[thread].buffered_call(code, end);
-  if (!state.taken.contains(call)) {
-    return 0;
+  Value is_kept = 0;
+  for (const auto& [call, counts] : state.taken) {
+    if (!counts_for(codegen.program.threads[thread].buffered_calls[call], at, end)) continue;
+    const Value stores = state.stores.size(codegen.code);
+    codegen.code.when(stores, [&, &counts = counts] {
+      const bool is_pooled = at.code == Code::kRecv && codegen.program.pool_of(end) != kNone;
+      counts.set(codegen.code, stores - 1, is_pooled ? 1 : counts.get(codegen.code, stores - 1) + taken);
+    });
+    is_kept = stores != 0;
   }
-  const Column& counts = state.taken.at(call);
-  const Value stores = state.stores.size(codegen.code);
-  codegen.code.when(stores, [&] {
-    const bool is_pooled = code == Code::kRecv && codegen.program.pool_of(end) != kNone;
-    counts.set(codegen.code, stores - 1, is_pooled ? 1 : counts.get(codegen.code, stores - 1) + taken);
-  });
-  return stores != 0;
+  return is_kept;
 }
 
 Value hidden_from(const Codegen& codegen, uint32_t viewer, Code code, EndId end) {
@@ -28,8 +28,6 @@ Value hidden_from(const Codegen& codegen, uint32_t viewer, Code code, EndId end)
         sum.set(sum.get() + state.taken.at(call).get(codegen.code, store));
       });
       hidden = sum.get();
-    } else if (call != kNone && code == Code::kPost && state.buffered.places.contains(end)) {
-      hidden = hidden + state.buffered.places.at(end).get(codegen.code);
     }
   }
   return hidden;
@@ -41,7 +39,7 @@ int64_t pass_on_calls(const Codegen& codegen, const std::vector<DirectionCode>& 
   int64_t wakes = 0;
   for (const auto& [index, counts] : codegen.layout.threads[thread].taken) {
     const BufferedCall& call = codegen.program.threads[thread].buffered_calls[index];
-    const Value taken = counts.get(code, store);
+    const Value taken = call.passes_stores ? 0 : counts.get(code, store);
     code.when(store != 0,
               [&, &counts = counts] { counts.set(code, store - 1, counts.get(code, store - 1) + taken); });
     counts.remove(code, store);
@@ -59,7 +57,8 @@ int64_t pass_on_calls(const Codegen& codegen, const std::vector<DirectionCode>& 
 void drop_buffered_calls(const Codegen& codegen, EndId end) {
   for (uint32_t thread = 0; thread < codegen.program.threads.size(); ++thread) {
     for (const auto& [call, counts] : codegen.layout.threads[thread].taken) {
-      if (codegen.program.threads[thread].buffered_calls[call].end == end) counts.truncate(codegen.code, 0);
+      if (is_undone_by_reset(codegen.program.threads[thread].buffered_calls[call], end))
+        counts.truncate(codegen.code, 0);
     }
   }
 }

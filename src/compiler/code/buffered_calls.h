@@ -7,7 +7,7 @@
 namespace ringcheck::compiler {
 
 // Gives whether the store buffer has kept the call.
-Value buffer_call(const Codegen& codegen, uint32_t thread, Code code, EndId end, Value taken);
+Value buffer_call(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end, Value taken);
 
 Value hidden_from(const Codegen& codegen, uint32_t viewer, Code code, EndId end);
 

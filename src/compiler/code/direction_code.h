@@ -108,7 +108,9 @@ class DirectionCode {
   Value denied() const { return state_.denied.get(code_); }
   Value denial_is_next() const;
   Value orphans() const { return state_.orphans.get(code_); }
-  void set_orphans(Orphans orphans) const;  // With no regions.
+  Value turn_of_wrong_orphan() const;
+  Value atomics_to_run() const { return unexecuted() - abandoned(); }  // A denial waits for these.
+  void forget_orphans() const;
   Value has_read_to_resend() const;
   void leave_orphans() const;  // The requester is about to give up its requests.
   void await_words(uint32_t region, int64_t revoke_bit) const;
@@ -280,7 +282,8 @@ class DirectionCode {
   void complete_any(Value first, Value index, Value request) const;
   Value has_wrong_key(const Queue& queue, Value index) const;
   Value item_has_wrong_key(const Queue& queue, Value index) const;
-  void add_orphan(const Queue& queue, Value index) const;
+  void add_orphan(const Queue& queue, Value index, Value turn) const;
+  void advance_orphans(Value atomic) const;  // That one is about to run.
   void revoke_for(Value region) const;
   static void add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry);
   void clear_grant(const Queue& queue, Value index) const;

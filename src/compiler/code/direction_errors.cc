@@ -119,7 +119,7 @@ void DirectionCode::responder_fails() const {
   flush_receives();
   abandon_atomics();
   lose_late_pieces();
-  set_orphans(kNoOrphans);
+  forget_orphans();
   codegen_.layout.directions[peer_of(end_)].serving.set(code_, 0);
   if (plan_.drops_packets) {
     drop_packets();
@@ -203,7 +203,7 @@ void fire_vanish(const Writing& at, Value /*choice*/) {
         vanished.total_bits() == 0 ? 0 : direction.sending() != 0 && !vanished.get(at.code),
         [&] { vanished.set(at.code, 1); }, [&] { direction.drop_packets(); });
   };
-  direction.set_orphans(kNoOrphans);
+  direction.forget_orphans();
   at.code.when(direction.error(), vanish_in_error, [&] { direction.lose_late_pieces(); });
 }
 
@@ -244,16 +244,15 @@ Value may_stop(const Writing& at) {
 
 void fire_stop(const Writing& at, Value /*choice*/) {
   const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
-  Value can_lose = 0;
+  Value shows = 0;  // See "A stop" in merge/dead/dead_values.cc.
   for (const EndId end : ends) {
     const DirectionLayout& state = at.layout.directions[end];
-    const uint32_t pool = at.program.pool_of(end);
-    const Value has_pool =
-        pool != kNone && at.program.pools[pool].is_private() ? state.serving.get(at.code) : 0;
-    can_lose = can_lose ||
-               (state.dying.get(at.code) && (at.directions[peer_of(end)].would_keep_accepted() || has_pool));
+    const Value has_pool = has_own_pool(at.program, end) ? state.serving.get(at.code) : 0;
+    shows = shows || (state.dying.get(at.code) &&
+                      (!at.plan.reductions.applies(Reduction::kDeadValues) || !at.directions[end].error() ||
+                       at.directions[peer_of(end)].would_keep_accepted() || has_pool));
   }
-  at.code.leave_if(!can_lose, kNotEnabled);
+  at.code.leave_if(!shows, kNotEnabled);
   int64_t wakes = 0;
   for (const EndId end : ends) {
     wakes |= fail_end(at.directions, end, kFlushed);
@@ -261,6 +260,14 @@ void fire_stop(const Writing& at, Value /*choice*/) {
     at.layout.directions[end].dying.set(at.code, 0);
   }
   at.code.leave(wakes);
+}
+
+void fire_silence(const Writing& at, Value /*choice*/) {
+  const DirectionCode& direction = at.direction();
+  at.state().requests.truncate(at.code, 0);
+  direction.stop_failed_requests();
+  direction.fall_silent();
+  at.code.leave(direction.wake_self() | direction.wake_senders());
 }
 
 constexpr auto kErrorTable = std::to_array<NativeRule>({
@@ -294,7 +301,7 @@ constexpr auto kErrorTable = std::to_array<NativeRule>({
     {.kind = ActionKind::kFallSilent,
      .exists = [](const Site& at) { return only_if(at.state().fading.total_bits() != 0); },
      .may_be_enabled = [](const Writing& at) { return at.direction().fading(); },
-     .fire = [](const Writing& at, Value) { at.direction().fall_silent(); },
+     .fire = fire_silence,
      .is_pulled = true},
 });
 

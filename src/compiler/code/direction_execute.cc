@@ -49,6 +49,7 @@ void DirectionCode::execute(Value index) {
   const Value at =
       plan_.mixes_connections ? first_of_connection(select(parted, own_end - (own_end != 0), items)) : 0;
   state_.items.insert(code_, at, atomic_at(code_, atomics, index, Part::kLast, 1));
+  advance_orphans(index);
   atomics.remove(code_, index);
   state_.abandoned.add(code_, 0 - (index < abandoned()));
   const Value old = run_item(at);

@@ -4,10 +4,20 @@
 
 namespace ringcheck::compiler {
 
-static void set_orphans_of(Emitter& code, const DirectionLayout& direction, Orphans orphans) {
-  if (direction.orphans.total_bits() == 0) return;
-  direction.orphans.set(code, orphans);
-  direction.orphan_regions.truncate(code, 0);
+// The turns are those of language/failures.h, and each function here has its twin in the reference checker.
+static Value precedes(Value turn, Value other) { return other == 0 || turn < other; }
+
+static void add_wrong_orphan(const Codegen& codegen, const DirectionLayout& direction, Value turn) {
+  Emitter& code = codegen.code;
+  const Column& turns = direction.orphan_turns;
+  const int64_t wrong = std::ssize(codegen.program.regions);
+  code.when(turn != 0 && precedes(turn, turns.get(code, wrong)), [&] {
+    code.for_range(0, wrong, [&](Value region) {
+      turns.set(code, region, select(turns.get(code, region) >= turn, 0, turns.get(code, region)));
+    });
+    turns.set(code, wrong, turn);
+    direction.orphans.set(code, kWrongOrphan);
+  });
 }
 
 void change_key(const Codegen& codegen, uint32_t region) {
@@ -15,20 +25,39 @@ void change_key(const Codegen& codegen, uint32_t region) {
   key.set(codegen.code, (key.get(codegen.code) + 1) % Region::kKeys);
   for (const DirectionLayout& direction : codegen.layout.directions) {
     if (direction.orphans.total_bits() == 0) continue;
-    codegen.code.when(direction.orphan_regions.get(codegen.code, region),
-                      [&] { set_orphans_of(codegen.code, direction, kWrongOrphan); });
+    add_wrong_orphan(codegen, direction, direction.orphan_turns.get(codegen.code, region));
   }
 }
 
-void DirectionCode::set_orphans(Orphans orphans) const { set_orphans_of(code_, state_, orphans); }
+void DirectionCode::forget_orphans() const {
+  if (state_.orphans.total_bits() == 0) return;
+  state_.orphans.set(code_, kNoOrphans);
+  state_.orphan_turns.truncate(code_, 0);
+}
 
-void DirectionCode::add_orphan(const Queue& queue, Value index) const {
+Value DirectionCode::turn_of_wrong_orphan() const {
+  return state_.orphan_turns.get(code_, std::ssize(codegen_.program.regions));
+}
+
+void DirectionCode::add_orphan(const Queue& queue, Value index, Value turn) const {
+  const Column& turns = state_.orphan_turns;
   const Value region = queue.get(code_, index, Part::kRegion);
+  const auto add_right_one = [&] {
+    code_.when(precedes(turn, turn_of_wrong_orphan()) && precedes(turn, turns.get(code_, region - 1)),
+               [&] { turns.set(code_, region - 1, turn); });
+    code_.when(orphans() == kNoOrphans, [&] { state_.orphans.set(code_, kRightOrphans); });
+  };
   code_.when(region != 0, [&] {
-    state_.orphan_regions.set(code_, region - 1, 1);
-    code_.when(
-        orphans() == kWrongOrphan || has_wrong_key(queue, index), [&] { set_orphans(kWrongOrphan); },
-        [&] { state_.orphans.set(code_, kRightOrphans); });
+    code_.when(has_wrong_key(queue, index), [&] { add_wrong_orphan(codegen_, state_, turn); }, add_right_one);
+  });
+}
+
+void DirectionCode::advance_orphans(Value atomic) const {
+  code_.when(state_.orphans.total_bits() != 0 && orphans() && atomic >= abandoned(), [&] {
+    code_.for_range(0, std::ssize(codegen_.program.regions) + 1, [&](Value region) {
+      const Value turn = state_.orphan_turns.get(code_, region);
+      state_.orphan_turns.set(code_, region, turn - (atomic - abandoned() + 1 < turn));
+    });
   });
 }
 
@@ -37,17 +66,26 @@ Value DirectionCode::has_read_to_resend() const {
   code_.for_range(0, state_.accepted.get(code_), [&](Value index) {
     const Value region = due(index, Part::kRegion);
     code_.when(due_is(index, Due::kSample) && region != 0,
-               [&] { found.set(found.get() || !state_.orphan_regions.get(code_, region - 1)); });
+               [&] { found.set(found.get() || !state_.orphan_turns.get(code_, region - 1)); });
   });
   return found.get() && orphans() != kWrongOrphan && !reaches_no_responder() && !peer_is_rejoining();
 }
 
 void DirectionCode::leave_orphans() const {
   if (state_.orphans.total_bits() == 0) return;
-  code_.for_range(0, select(responder_error() || peer_is_rejoining(), 0, state_.accepted.get(code_)),
-                  [&](Value index) {
-                    code_.when(due_is(index, Due::kSample), [&] { add_orphan(state_.requests, index); });
-                  });
+  const Cell ahead =
+      code_.cell(abandoned());  // Of `unexecuted`, up to the last that an earlier request waits for.
+  code_.for_range(
+      0, select(responder_error() || peer_is_rejoining(), 0, state_.accepted.get(code_)), [&](Value index) {
+        code_.when(due_is(index, Due::kSample),
+                   [&] { add_orphan(state_.requests, index, ahead.get() - abandoned() + 1); });
+        const Cell seeks = code_.cell(due_is(index, Due::kExecute) || due_is(index, Due::kExecuteOnly));
+        code_.repeat_while([&] { return seeks.get() && ahead.get() < unexecuted(); },
+                           [&] {
+                             seeks.set(state_.unexecuted.get(code_, ahead.get(), Part::kStale));
+                             ahead.set(ahead.get() + 1);
+                           });
+      });
 }
 
 void DirectionCode::add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry) {
@@ -82,7 +120,7 @@ Value DirectionCode::item_has_wrong_key(const Queue& queue, Value index) const {
 void DirectionCode::deny(Value choice) const {
   const Cell found = code_.cell(0);
   const auto in_stale_packets = [&] {
-    code_.leave_if(choice > 1 || reaches_no_responder(), kNoMoreChoices);
+    code_.leave_if(choice > 1 || reaches_no_responder() || atomics_to_run(), kNoMoreChoices);
     code_.for_range(0, stale(), [&](Value index) {
       found.set(found.get() ||
                 (first_stale_accepted(index) == index && item_has_wrong_key(state_.stale, index)));
@@ -99,7 +137,7 @@ void DirectionCode::deny(Value choice) const {
                    found.set(1);
                  });
     });
-    code_.when(first_untransmitted() > placing(),
+    code_.when(first_untransmitted() > placing() && !atomics_to_run(),
                [&] { found.set(found.get() || item_has_wrong_key(state_.items, placing())); });
     state_.denied.set(code_, !error());
   };
@@ -164,7 +202,7 @@ void fire_deny(const Writing& at, Value choice) {
 
 Value may_deny_orphan(const Writing& at) {
   const DirectionCode& direction = at.direction();
-  return direction.orphans() == kWrongOrphan && !direction.unexecuted() && !direction.reaches_no_responder();
+  return direction.turn_of_wrong_orphan() == 1 && !direction.reaches_no_responder();
 }
 
 Value may_resend_read(const Writing& at) {

@@ -114,7 +114,7 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
-  set_orphans(kNoOrphans);
+  forget_orphans();
   if (plan_.mixes_connections) {
     close_last_request();
     const Value own_end = select(first_of_connection(placing()) < placing(), placing(), 0);
@@ -313,7 +313,7 @@ void DirectionCode::discard() {
   code_.leave_if(answered(), kNotEnabled);
   leave_copy(copy_of(at));
   blur_fits(StaleFit::kDue);
-  leave_out_if(strays().are_heeded && !error(), Points::kStray);
+  leave_out_if(!error(), Points::kStray);
   const Queue& atomics = state_.unexecuted;
   code_.when(!error() && item_is_atomic(at) && unexecuted() > abandoned(), [&] {
     const Value newest = unexecuted() - 1;

@@ -78,7 +78,7 @@ void DirectionCode::accept() {
   code_.leave_if(item_has_wrong_key(state_.items, at), 0);
   const Value revoked = select(item_is(at, Item::kNotice), item(at, Part::kRegion), 0);
   code_.when(state_.orphans.total_bits() != 0 && error() && item_is(at, Item::kProbe),
-             [&] { add_orphan(state_.items, at); });
+             [&] { add_orphan(state_.items, at, atomics_to_run() + 1); });
   clear_grant(state_.items, at);
   see_earlier_doorbells(state_.items, at);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });

@@ -73,7 +73,7 @@ void DirectionCode::leave_gap() const {
 
 void DirectionCode::strays_meet_requesters_reset() const {
   if (!strays().are_followed) {
-    return leave_out_if(has_strays(), Points::kCopies);
+    return leave_out_if(strays().can_meet_reset && has_strays(), Points::kCopies);
   }
   const Value was_answered = !strays().are_plain || state_.precursor.get(code_) != kAfterNothing;
   state_.has_old_answers.set(code_, has_old_answers() || (has_strays() && was_answered));
@@ -86,7 +86,7 @@ void DirectionCode::strays_meet_responders_reset() const {
       state_.rejoining.get(code_) && !error() && state_.precursor.get(code_) != kAfterNothing;
   leave_out_if(is_left_ahead, Points::kStray);
   if (!strays().are_followed) {
-    return leave_out_if(has_strays(), Points::kCopies);
+    return leave_out_if(strays().can_meet_reset && has_strays(), Points::kCopies);
   }
   code_.for_range(0, copies(), [&](Value each) { state_.copies.set(code_, each, Part::kStale, 1); });
   const Value copies_differ = !strays().are_exact && has_strays();
@@ -151,6 +151,7 @@ void DirectionCode::accept_copy(Value index) {
     state_.displaced.set(code_, displaces);
     code_.leave(wake_on_accept());
   });
+  code_.leave_if(atomics_to_run(), kTryNextChoice);
 }
 
 void DirectionCode::take_old_acknowledgement() const {

@@ -41,11 +41,11 @@ Value has_ended(const Codegen& codegen, uint32_t thread) {
                      [&](Pc pc) { return codegen.program.threads[thread].code[pc].code == Code::kEnd; });
 }
 
-Value is_done(const Codegen& codegen) {
+Value is_done(const Codegen& codegen, bool counts_clocks = true) {
   const Program& program = codegen.program;
   Value done = 1;
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
-    if (const Thread& thread = program.threads[id]; !thread.is_service)
+    if (const Thread& thread = program.threads[id]; !thread.is_service && (counts_clocks || !thread.is_clock))
       done = done && (has_ended(codegen, id) || is_exempt(codegen, thread.exemption));
   }
   for (uint32_t stream = 0; stream < program.streams.size(); ++stream) {
@@ -90,10 +90,11 @@ void write_owes_goal(const Codegen& codegen) {
        codegen.plan.for_cycles ? fair_goals(codegen.program) : std::vector<uint32_t>()) {
     codegen.code.when(codegen.code.argument() == goal, [&] {
       const std::optional<TimerPair> timers = timers_of_goal(codegen.program, goal);
-      codegen.code.leave(timers ? holds_up_clock(codegen, *timers) : !is_done(codegen));
+      codegen.code.leave(timers ? holds_up_clock(codegen, *timers) : !is_done(codegen, false));
     });
   }
-  codegen.code.leave(1);
+  codegen.code.leave(
+      watches_duties(codegen.program) ? codegen.code.argument() != kAnyGoal || !is_done(codegen) : 1);
 }
 
 Value has_crashed(const Codegen& codegen) {

@@ -68,6 +68,7 @@ void StoreBuffer::post(Pc pc, EndId end, const DirectionCode& direction, const O
   const Value ahead = sites_.contains(pc) ? state_.stores.size(code_) : 0;
   const auto join_buffer = [&] {
     fence();
+    buffer_call(codegen_, thread_, at, end, 1);
     size_t slot = 0;
     for (const auto& [operand, type] : saved_operands(codegen_.program, at)) {
       buffered.operands[slot++].set(code_, buffered.posts.size(code_), values.at(operand) - type.low);

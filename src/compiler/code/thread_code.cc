@@ -10,6 +10,7 @@
 #include "compiler/code/thread_writer.h"
 #include "language/rounds.h"
 #include "language/signals.h"
+#include "language/traverse.h"
 #include "merge/counters.h"
 #include "merge/fair_goals.h"
 
@@ -57,9 +58,16 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
 
 void ThreadWriter::write() {
   write_entries();
+  std::vector<bool> can_be_first(thread_.code.size());
+  walk(thread_, 0, [&](Pc pc) {
+    can_be_first[pc] = true;
+    return take_[pc] == nullptr;
+  });
   for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
     code_.enter(arrive_[pc]);
     if (take_[pc] != nullptr) {
+      if (can_be_first[pc] && codegen_.plan.eager[id_][pc])
+        code_.leave_if(entry_ == entry_to_try_start(state_), kTaken);
       write_arrival(pc);
       code_.enter(take_[pc]);
       all_rounds_.set(0);

@@ -9,6 +9,8 @@ namespace ringcheck::compiler {
 // The function's argument says how it is entered.
 inline constexpr int64_t kChoiceShift = 24;
 inline Value entry_to_start(const ThreadLayout& thread) { return 2 * std::ssize(thread.rests); }
+// Runs only up to the first step, to meet any violation on that way. The thread must then still be started.
+inline Value entry_to_try_start(const ThreadLayout& thread) { return entry_to_start(thread) + 1; }
 inline Value entry_to_resume(Value position) { return position * 2; }  // Takes eager steps only.
 inline Value entry_to_step(int64_t position, Value choice) {
   return (choice << kChoiceShift) + (position * 2 + 1);

@@ -213,7 +213,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
   wait_if(!direction.has_completion() || hidden_from(codegen_, id_, Code::kPoll, end), pc);
   keep_events(codegen_, Code::kPoll, end);
-  buffer_call(codegen_, id_, Code::kPoll, end,
+  buffer_call(codegen_, id_, thread_.code[pc], end,
               codegen_.layout.directions[end].completions.get(code_, 0, Part::kPlaces));
   const auto [status, id] = direction.take_completion();
   log(pc, end, {status, id});
@@ -233,7 +233,7 @@ void ThreadWriter::write_recv(Pc pc, EndId end) const {
   const Value notice = arriving.take_notice();
   log(pc, end, {notice});
   set(thread_.code[pc].variable, notice);
-  arriving.give_back_receives(!buffer_call(codegen_, id_, Code::kRecv, end, 1));
+  arriving.give_back_receives(!buffer_call(codegen_, id_, thread_.code[pc], end, 1));
   wake(arriving.wake_self());
 }
 

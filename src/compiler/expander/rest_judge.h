@@ -48,6 +48,8 @@ class RestJudge {
   // A suspect names `state`, or else `stored`, the state of the search that led to it. Both must last until
   // it is judged.
   void begin(const Kernel& kernel, const uint64_t* state, bool done, const uint64_t* stored = nullptr);
+  // Of the state in hand: errors that are not judged could lead from it to a hang.
+  void cast_doubt();
   // Counts its work on `caller`, and gives false if that reached `stop_work` first.
   bool resume(Stepper& caller, uint64_t stop_work);
   std::optional<ViolationKind> violation() const { return violation_; }
@@ -109,7 +111,6 @@ class RestJudge {
   void take_next_goal();
   bool take_phase(uint64_t stop_work);
   uint64_t eager_deliveries() const;
-  void cast_doubt();
   void go_on_with_busy_state(Phase failed);
   void begin_search(Phase phase);
   void begin_decisive_search();

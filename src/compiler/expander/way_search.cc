@@ -66,7 +66,9 @@ void WaySearch::aim(std::span<const uint64_t> root, const Team& team, uint64_t c
   is_all_cut_ = is_all_cut_ && team_ == &team;
   team_ = &team;
   // A search with a smaller limit might have failed, and no answer may depend on what is remembered.
-  shortcuts_ = has_cuts_ && most_states == UINT64_MAX ? Shortcuts::kNotMet : Shortcuts::kBarred;
+  // From a state that is exempt, no run need be cut.
+  shortcuts_ = has_cuts_ && most_states == UINT64_MAX && !watches_duties(program_) ? Shortcuts::kNotMet
+                                                                                   : Shortcuts::kBarred;
   if (shortcuts_ == Shortcuts::kNotMet) {
     team_number_ = team_numbers_.try_emplace(&team, team_numbers_.size()).first->second;
     way_ = Way::kProgress;
@@ -297,6 +299,9 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   copy_words(next_, state_at(states_).data());
   path_.push_back({static_cast<uint32_t>(states_)});
   slot = ++states_;
+  if (has_cuts_ && watches_duties(program_) &&
+      stepper_.run(stepper_.kernel->owes_goal, next_.data(), team_->goal) == 0)
+    graph_.add_exempt(states_);
   if (2 * states_ > slots_.size()) {
     const size_t slots = 2 * slots_.size();
     slots_ = std::vector<uint32_t>();

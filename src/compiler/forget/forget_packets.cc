@@ -41,7 +41,8 @@ class PacketForgetter {
     code_.when(rules_.peer_error && direction_.error() && !direction_.responder_error(), [&] {
       code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(), [&] {
         Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}});
-        direction_.set_orphans(kNoOrphans);
+        direction_.forget_orphans();
+        direction_.flush_receives();
       });
     });
   }

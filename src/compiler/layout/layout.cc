@@ -205,11 +205,6 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
     counter(*column, can_die(plan.program, end) ? 1 : 0);
   }
   counter(layout.gave_up, plan.directions[end].late_errors && plan.directions[end].lands_early ? 1 : 0);
-  if (leaves_orphans(plan.program, end)) {
-    counter(layout.orphans, kRightOrphans);
-    layout.orphan_regions = Column(Range(0, 1), plan.program.regions.size());
-    packer.add(layout.orphan_regions, component);
-  }
 }
 
 void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout,
@@ -229,6 +224,11 @@ void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, Directi
   layout.unexecuted.range(Part::kPlaces) = Range(0, plan.directions[end].mixes_connections ? placeable : 0);
   layout.unexecuted.lay_out(most, packer, component);
   place_counter(layout.abandoned, abandons ? most : 0, packer, component);
+  if (leaves_orphans(plan.program, end)) {
+    place_counter(layout.orphans, kRightOrphans, packer, component);
+    layout.orphan_turns = Column(Range(0, most + 1), plan.program.regions.size() + 1);
+    packer.add(layout.orphan_turns, component);
+  }
 }
 
 void set_request_ranges(const Plan& plan, EndId end, uint32_t most_dues, uint32_t placeable,
@@ -269,7 +269,7 @@ uint32_t lay_out_strays(const Plan& plan, EndId end, DirectionLayout& layout, Pa
   layout.copies.range(Part::kAhead) = Range(0, static_cast<int64_t>(Precursor::kCopy));
   layout.copies.range(Part::kStale) = Range(0, 1);
   layout.copies.lay_out(strays.copies, packer, component);
-  place_counter(layout.has_strays, strays.can_meet_reset ? 1 : 0, packer, component);
+  place_counter(layout.has_strays, strays.are_kept ? 1 : 0, packer, component);
   place_counter(layout.has_more_copies, strays.copies != 0 ? 1 : 0, packer, component);
   place_counter(layout.has_old_answers, gets_old_answers ? 1 : 0, packer, component);
   place_counter(layout.precursor,
@@ -525,8 +525,7 @@ void lay_out_calls(const Program& program, const Thread& thread, ThreadLayout& l
                    size_t component) {
   for (uint32_t index = 0; layout.stores.capacity() != 0 && index < thread.buffered_calls.size(); ++index) {
     const BufferedCall& call = thread.buffered_calls[index];
-    if (call.code == Code::kPost) continue;
-    const uint32_t most = call.code == Code::kPoll             ? program.queue_pair_of(call.end).depth
+    const uint32_t most = call.code != Code::kRecv             ? program.queue_pair_of(call.end).depth
                           : program.pool_of(call.end) == kNone ? program.notice_places(call.end)
                                                                : 1;
     packer.add(layout.taken[index] = Column(Range(0, most), layout.stores.capacity()), component);

@@ -135,7 +135,7 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column late_pieces;
   Column timed_out;
   Column vanished;
-  Column orphan_regions;  // A bit for each region.
+  Column orphan_turns;  // See Orphans.
 
   Column placing;
   Column placing_requests;  // Those of them that are whole; left out where each item is a request.

@@ -281,7 +281,8 @@ void PullTable::sort_actions() {
       add_to(deaths);
       killed[index] = fails_adapter                       ? unreliable_ends_of_adapter(program, action.actor)
                       : action.kind == ActionKind::kCrash ? ends_of_host(program, action.actor)
-                                                          : std::vector<EndId>();
+                      : action.kind == ActionKind::kFallSilent ? std::vector<EndId>{action.actor}
+                                                               : std::vector<EndId>();
     } else {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
     }

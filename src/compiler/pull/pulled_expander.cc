@@ -82,6 +82,7 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
       if (!std::exchange(at_.judging, true)) {
         judge_.begin(*stepper_.kernel, at_.rest < rests.size() ? rests.state(at_.rest) : state,
                      (flags_ & kDone) != 0, state);
+        if (at_.rest == rests.size() && puller_->puts_off_errors()) judge_.cast_doubt();
       }
       if (!judge_.resume(stepper_, stop_work_)) {
         return false;

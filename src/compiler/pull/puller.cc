@@ -249,6 +249,10 @@ int64_t Puller::expand(const uint64_t* state) {
   tape_.budget += budget;
   has_scouted_rests_ = false;
   is_busy_ = backlog_.is_busy() || !backlog_.visible().empty();
+  puts_off_errors_ = is_busy_ && std::ranges::any_of(table_.used_ends, [&](EndId end) {
+                       const Lanes& lanes = backlog_.shape(end).lanes;
+                       return lanes.time_out != kNone || lanes.vanish != kNone;
+                     });
   take_steps(state);
   // Each rest is owed to a `final` and to a timer.
   const bool owes_rests = (flags & kDone) != 0 || tape_.has_timers();

@@ -37,6 +37,8 @@ class Puller final : private Histories::Listener {
   bool is_delivery_due() const { return is_delivery_due_; }
   // Whether it may take further steps for the fabric to come to rest.
   bool is_busy() const { return is_busy_ || (tape_.rests.size() == 0 && !has_scouted_rests_); }
+  // Whether such steps keep it from having the rests that a pending time-out or loss leads to.
+  bool puts_off_errors() const { return puts_off_errors_; }
 
  private:
   using State = Histories::State;
@@ -193,6 +195,7 @@ class Puller final : private Histories::Listener {
   std::vector<uint32_t> named_words_;
   bool has_scouted_rests_ = false;
   bool is_busy_ = false;
+  bool puts_off_errors_ = false;
   bool has_older_ = true;  // The ages of a load come one after another, and the next may have a value.
   bool goes_on_ = false;   // A thread makes headway from every rest of the state.
   EndSet heeded_ = 0;      // After their time-outs one does.

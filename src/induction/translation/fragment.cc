@@ -63,11 +63,11 @@ void admit(const Post& post) {
 
 void admit(const Program& program, const Instruction& at) {
   const auto& [code, where, next, other, arms, in_guard, is_avoidable, own_goals, is_fair, lingers, is_late,
-               follows_pick, left_timers, variable, id_variable, which_variable, number, date, after, index,
-               value, last, word, pick, post, text] = at;
+               follows_pick, shows_at_once, left_timers, variable, id_variable, which_variable, number, date,
+               after, index, value, last, word, pick, post, text] = at;
   modelled(next, other, arms, in_guard, variable, id_variable, number, index, value, last, word);
-  immaterial(is_avoidable, own_goals, is_fair, lingers, is_late, follows_pick, left_timers, date, after,
-             text);
+  immaterial(is_avoidable, own_goals, is_fair, lingers, is_late, follows_pick, shows_at_once, left_timers,
+             date, after, text);
   if (const char* lack = lack_of(code)) refuse(lack + (" at " + file_and_line(program.variant, where)));
   admit(post);
   const auto& [ids, pick_index, completion_queue] = pick;

@@ -6,7 +6,8 @@
 //
 // What the searches may do depends on what the condition reads:
 //
-// - Only constants. Then the process is a service, the goal is left out, or the stream is never owed.
+// - Only constants. Then the process is a service, the goal is left out, or the stream is never owed. Nor is
+//   a goal that an `abort` names.
 // - Crashes too. No run that judges `stuck` has one, so a state that is stuck stays so. It is then enough to
 //   ask for any delivery or end while one is owed, since those run out, and for each goal after that. And a
 //   reduction may pass over a quiet state if it asks of a later one.
@@ -72,6 +73,28 @@ void complete_names_of_goals(Program& program) {
     const auto other = whole.lower_bound(at->text);
     at->text = other != whole.end() && other->starts_with(at->text) ? *other
                                                                     : at->text.substr(0, at->text.size() - 1);
+  }
+}
+
+// The goals that statements of that kind name.
+std::set<std::string> goals_named_by(const Program& program, Code code) {
+  std::set<std::string> names;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == code) names.insert(at.text);
+    }
+  }
+  return names;
+}
+
+// A plain `progress` serves the goal with its thread's name, which others can name too.
+void name_goals_of_threads(Program& program) {
+  std::set<std::string> names = goals_named_by(program, Code::kProgress);
+  names.merge(goals_named_by(program, Code::kAbort));
+  for (Thread& thread : program.threads) {
+    for (Instruction& at : thread.code) {
+      if (at.code == Code::kProgress && at.text.empty() && names.contains(thread.name)) at.text = thread.name;
+    }
   }
 }
 
@@ -204,7 +227,11 @@ void cover_debt(Program& program, const Duty& duty) {
 
 // Gives its index in Program::goals, or kNone if it needs none.
 uint32_t settle(Program& program, Duty& duty) {
-  if (duty.is_lifted && duty.kind == "stream") {
+  const auto is_given_up = [&] {
+    return duty.kind == "goal" && !program.old.lifted_goals_vanish &&
+           goals_named_by(program, Code::kAbort).contains(duty.name);
+  };
+  if (duty.is_lifted && (duty.kind == "stream" || is_given_up())) {
     program.exprs.push_back({.value = 1, .range = {1, 1}});
     duty.exemption.holds = program.exprs.size() - 1;
   } else if (duty.is_lifted) {
@@ -235,6 +262,7 @@ uint32_t settle(Program& program, Duty& duty) {
 void find_duties(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
   Program& program = builder.program;
   complete_names_of_goals(program);
+  if (!program.old.threads_own_their_goals) name_goals_of_threads(program);
   std::vector<Duty> duties = duties_of(program);
   for (const Declaration& line : declarations) {
     if (line.kind == Declaration::kExempt) read_line(builder, line, duties);

@@ -3,6 +3,7 @@
 // rules.
 #include <algorithm>
 
+#include "language/guards.h"
 #include "language/length/length.h"
 #include "language/passes/passes.h"
 
@@ -30,24 +31,15 @@ bool can_fail(const Program& program, EndId end) {
                      [](const Instruction& at) { return at.code == Code::kClose || at.code == Code::kPost; });
 }
 
-bool is_read_by_any(const Program& program, uint32_t array) {
-  const auto is_word = [&](const Expr& expr) { return expr.op == Op::kWord && expr.value == array; };
-  return std::ranges::any_of(program.exprs, is_word) || any_step(program, [&](const Instruction& at) {
-           return at.word.array == array || at.post.remote.array == array ||
-                  (at.post.local.array == array && has_source(at.post.verb));
-         });
-}
-
-// An answer changes nothing if it can let no other request go on, and nobody looks at the queue pair or the
-// result.
-bool heeds_answers(const Program& program, EndId end) {
-  const QueuePair& pair = program.queue_pair_of(end);
-  const auto heeds = [&](const Instruction& at) {
-    return at.code == Code::kPost ? has_result(at.post.verb) && is_read_by_any(program, at.post.local.array)
-                                  : !is_reset(at);
-  };
-  return pair.depth > 1 || !pair.holds_places() || any_step_on(program, end, heeds) ||
-         any_step_on(program, peer_of(end), [](const Instruction&) { return true; });
+// Strays that meet no reset can only expire, and nothing but `drained` and `quiet()` reads whether they have.
+// So they change nothing for a thread that only waits for those: they can expire first.
+bool heeds_false_drained(const Program& program, EndId end) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+      return at.code == Code::kDrained && std::ranges::count(at.pick.ids, end) != 0 &&
+             !retries_if_false(program, thread, at);
+    });
+  });
 }
 
 // While a request can be retransmitted. Under `ownership`, a thread's store is a violation then.
@@ -82,14 +74,15 @@ void follow(const Program& program, EndId end, Strays& strays) {
 void find_strays(Program& program) {
   for (EndId end = 0; end < program.ends(); ++end) {
     QueuePair& pair = program.queue_pairs[end / 2];
-    if (!pair.reuses || program.old.stale_packets_are_extra) continue;
     Strays& strays = pair.strays[end % 2];
+    strays.are_kept = !program.old.asks_who_looks && !pair.has_pieces() && heeds_false_drained(program, end);
+    if (!pair.reuses || program.old.stale_packets_are_extra) continue;
     strays.peer_resets = any_step_on(program, peer_of(end), is_reset);
-    strays.can_meet_reset =
-        strays.peer_resets || (any_step_on(program, end, is_reset) && can_fail(program, peer_of(end)));
-    strays.are_heeded = heeds_answers(program, end);
+    strays.can_meet_reset = strays.peer_resets || any_step_on(program, end, is_reset);
+    strays.are_kept |= strays.peer_resets || (strays.can_meet_reset && can_fail(program, peer_of(end)));
     strays.are_long = any_step_on(program, end, is_long_post);
-    if (strays.can_meet_reset && pair.copies != 0 && !has_any_length(program)) follow(program, end, strays);
+    if (strays.are_kept && strays.can_meet_reset && pair.copies != 0 && !has_any_length(program))
+      follow(program, end, strays);
   }
 }
 

@@ -29,6 +29,9 @@ Surroundings::Surroundings(const Program& program, const Thread& self)
   const std::vector<bool> is_guarded = guarded_arrays(program, self);
   for (uint32_t array = 0; array < changes_.size(); ++array) {
     changes_[array] = (changes_[array] && !is_guarded[array]) || program.arrays[array].is_crash_mark;
+    // A `recover` block can read what it stored before the next crash.
+    is_shared_[array] =
+        is_shared_[array] || (program.arrays[array].persistent && !program.old.asks_who_looks);
   }
   // Both look no further than the next fence for loads, or the next step that `stops`.
   const auto is_passing = [&](const Instruction& at, auto stops) {

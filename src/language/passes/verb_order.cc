@@ -17,6 +17,7 @@ namespace {
 
 // A job raises the default to at least this, and its traces must replay on the same code there.
 constexpr uint32_t kAmpleStores = 8;
+constexpr std::string_view kBegins = "begins a ";  // As the text of a call's own store.
 
 // By pc: the store buffer can hold a store there whose pc passes the test.
 std::vector<bool> behind_stores(const Program& program, const Thread& thread, const auto& counts) {
@@ -81,9 +82,13 @@ bool can_miss_room(const Program& program, const Thread& self, const std::vector
   });
 }
 
-// On Arm no barrier comes before what another thread sees of a call, but one does before a doorbell.
+bool hides_calls_from_threads(const Program& program) {
+  return program.cpu == Cpu::kTso || (program.cpu == Cpu::kArm && !program.old.arm_shows_calls);
+}
+
 BufferedCall call_of(const Program& program, const Thread& thread, Code code, EndId end) {
-  return {code, end, program.cpu == Cpu::kTso && shows_to_threads(program, thread, code, end)};
+  const bool is_shared = hides_calls_from_threads(program) && shows_to_threads(program, thread, code, end);
+  return {code, end, is_shared, is_shared && program.cpu == Cpu::kArm};
 }
 
 // Whether the call is left to a search with late receives. See docs/design/methods.md.
@@ -129,8 +134,8 @@ bool give_calls_stores(Program& program, Thread& thread) {
   for (Pc pc = 0; pc < can_be_passed.size(); ++pc) {
     const Instruction& at = thread.code[pc];
     if (!can_be_passed[pc]) continue;
-    bool is_late =
-        at.code == Code::kPoll && program.cpu == Cpu::kTso && can_miss_room(program, thread, at.pick.ids);
+    bool is_late = at.code == Code::kPoll && hides_calls_from_threads(program) &&
+                   can_miss_room(program, thread, at.pick.ids);
     for (const EndId end : at.pick.ids) {
       if (at.code != Code::kRecv || program.pool_of(end) != kNone || !program.queue_pair_of(end).rnr_fails)
         continue;
@@ -148,19 +153,19 @@ bool give_calls_stores(Program& program, Thread& thread) {
                {.code = Code::kStore,
                 .value = zero,
                 .word = word,
-                .text = at.code == Code::kPoll ? "begins a poll" : "begins a recv"});
+                .text = std::string(kBegins) + (at.code == Code::kPoll ? "poll" : "recv")});
     if (is_tight && follows_store[pc]) make_optional(program, thread, pc);
   }
   return needs_one;
 }
 
-// If no call can follow a store that others use, or that of a call, none needs to be buffered. Else all are,
-// so that they keep their order among themselves.
+// If no call can follow a store, none needs to be buffered. Else all are, so that they keep their order among
+// themselves.
 std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thread& thread,
                                               const std::vector<bool>& is_shared_write,
                                               bool has_storing_call) {
-  const std::vector<bool> follows =
-      behind_stores(program, thread, [&](Pc pc) { return is_shared_write[pc]; });
+  const std::vector<bool> follows = behind_stores(
+      program, thread, [&](Pc pc) { return !program.old.asks_who_looks || is_shared_write[pc]; });
   std::map<std::pair<Code, EndId>, bool> can_follow;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
@@ -171,12 +176,42 @@ std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thre
   bool can_show = has_storing_call;
   for (const auto& [kind, follows_store] : can_follow) {
     const BufferedCall call = call_of(program, thread, kind.first, kind.second);
-    if (call.is_shared || (call.code == Code::kRecv && shows_receives(program, call.end))) {
+    const bool holds_receive = call.code == Code::kRecv && shows_receives(program, call.end);
+    if (call.is_shared || holds_receive) {
+      // On Arm a barrier comes before the doorbell, though none does before what another thread sees.
+      if (call.passes_stores && call.code == Code::kRecv && program.pool_of(call.end) == kNone)
+        calls.push_back({call.code, call.end});
       calls.push_back(call);
       can_show = can_show || follows_store;
     }
   }
   return can_show ? calls : std::vector<BufferedCall>();
+}
+
+// On Arm, other threads can see a call ahead of earlier stores, or as late as under `tso`. So it gets a copy
+// that shows at once. Later stores pass only a call that has a store of its own.
+void let_calls_pass_stores(Program& program, Thread& thread) {
+  const std::vector<bool> follows_store = behind_stores(program, thread, [](Pc) { return true; });
+  std::vector<bool> has_own_store(thread.code.size());
+  for (const Instruction& at : thread.code) {
+    if (at.code == Code::kStore && at.text.starts_with(kBegins)) has_own_store[at.next] = true;
+  }
+  Appender appender(program, thread);
+  for (Pc pc = 0; pc < follows_store.size(); ++pc) {
+    const auto can_pass = [&](const BufferedCall& call) {
+      return call.passes_stores && call.code == thread.code[pc].code &&
+             std::ranges::count(thread.code[pc].pick.ids, call.end) != 0;
+    };
+    if (!follows_store[pc] || std::ranges::none_of(thread.buffered_calls, can_pass)) continue;
+    const Instruction call = thread.code[pc];
+    put_before(thread, pc, {});
+    const Pc late = thread.code[pc].next;
+    if (!has_own_store[pc] && call.code != Code::kPost) put_before(thread, late, {.code = Code::kStoreFence});
+    const Pc early = thread.code.size();
+    thread.code.emplace_back(call).shows_at_once = true;
+    appender.resume(pc);
+    appender.either("lets other threads see its next call ahead of its stores", early, late, call.where);
+  }
 }
 
 }  // namespace
@@ -209,6 +244,7 @@ void keep_verbs_behind_stores(Program& program) {
     }
     if (has_storing_call[id] && !program.old.receives_pass_calls) keep_receives_behind_calls(program, thread);
     keep_closes_behind(program, thread, [](Pc) { return true; });
+    let_calls_pass_stores(program, thread);
   }
 }
 

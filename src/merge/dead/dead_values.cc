@@ -79,6 +79,10 @@
 //   nothing left to arrive or run. The end has no pool of its own and no doorbell, which its error would
 //   empty, or else it is abandoned.
 // - That it has yet to stop: dead at an end that is in error for good, and has nothing to lose or to accept.
+// - A stop: left out while each end of the adapter is in error, has accepted nothing that is left to lose,
+// and
+//   would empty no pool. It would only keep those ends from serving, and on a failed path no run needs them
+//   to.
 // - That a path has failed: dead once no end on it that is not `reliable` has anything under way, may post or
 //   can be reset.
 //
@@ -347,8 +351,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
   const Program& program = plan.program;
   const QueuePair& queue_pair = program.queue_pair_of(end);
   const EndUsage& usage = plan.usage.ends[end];
-  const uint32_t pool = program.pool_of(peer_of(end));
-  const bool keeps_receives = pool == kNone || !program.pools[pool].is_private();
+  const bool keeps_receives = !has_own_pool(program, peer_of(end));
   const bool service = can_die(program, peer_of(end)) && keeps_receives && !usage.resets() &&
                        doorbell_at(program, peer_of(end)) == kNone;
   if (!plan.directions[end].used) {

@@ -20,7 +20,7 @@
 // A value can linger on an end that can fail, or is `srd` or `ud`. Rules that only pay there are used only
 // there: those for words that peers write, for passed values, and for delivered messages on their way.
 //
-// A result overwrites a word too. Suppose that a thread is the only user of a send queue, and posts a
+// A result overwrites a private word too. Suppose that a thread is the only user of a send queue, and posts a
 // signaled request while no other signaled one is unpolled, and posts nothing more there before it polls.
 // Then `OK` from that poll means that the result has landed. A word that is read only after such an `OK` is
 // dead until the result lands in it, and is dead again once the request can no longer succeed.
@@ -170,10 +170,11 @@ class Analysis {
     }
   }
 
+  // Only private words get these. The rules for shared ones ask only whether a thread may read them.
   void number_awaited_facts() {
     for (const auto& [point, result] : awaited_) {
       for (uint32_t address = result.first; address < result.first + result.words; ++address) {
-        if (fact_of_word(address) != kNone &&
+        if (fact_of_private_word(address) != kNone &&
             awaited_facts_.try_emplace({result.end, address}, count_).second) {
           ++count_;
         }
@@ -185,10 +186,10 @@ class Analysis {
     return variable.size <= kMostElements ? variable.size : 1;
   }
 
-  uint32_t fact_of_word(uint32_t address) const {
+  uint32_t fact_of_private_word(uint32_t address) const {
     for (const auto& [array, first] : first_of_array_) {
       if (const uint32_t element = address - program_.arrays[array].first;
-          element < program_.arrays[array].size) {
+          element < program_.arrays[array].size && arrays_[array] == Followed::kPrivate) {
         return first + element;
       }
     }
@@ -357,7 +358,7 @@ class Analysis {
       const auto [end, first, words] = result->second;
       const bool succeeds = !can_fail_[end] || flow_.variable(next, at.variable) == 0;
       for (uint32_t address = first; succeeds && address < first + words; ++address) {
-        if (const uint32_t word = fact_of_word(address); word != kNone) {
+        if (const uint32_t word = fact_of_private_word(address); word != kNone) {
           facts[awaited_facts_.at({end, address})] = facts.test_set(word, false);
         }
       }

@@ -50,7 +50,8 @@ class Fabric {
 
   // These three are the rules of language/passes/duties.cc. `exemption` can be kNone.
   bool is_exempt(const State& state, uint32_t exemption) const;
-  bool owes_nothing(const State& state) const;  // No end of a process, and no message.
+  bool owes_nothing(const State& state,
+                    bool counts_clocks = true) const;  // No end of a process, and no message.
   bool owes_goal(const State& state, uint32_t goal) const;
   bool done(const State& state) const { return !program_.has_progress && owes_nothing(state); }
   bool quiet(const State& state) const;

@@ -160,7 +160,7 @@ static uint32_t ways_of_end(const Program& program, const EndState& end) {
   return end.requests.size() + (program.old.silence_is_at_death ? 1 : 2);
 }
 
-static bool has_accepted(const State& state, EndId id) {
+bool has_accepted(const State& state, EndId id) {
   const EndState& end = state.ends[id];
   return !end.placement.empty() || end.delayed != 0 || !state.ends[peer_of(id)].unexecuted.empty();
 }
@@ -196,6 +196,13 @@ void cut_off(Move& move, EndId id) {
   }
 }
 
+// Only so many of its oldest requests will still get completions.
+static void leave_unanswered(EndState& end, uint32_t answered) {
+  end.unanswered += end.requests.size() - answered;
+  end.requests.resize(answered);
+  end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
+}
+
 void kill(Move& move, uint32_t adapter, uint32_t way) {
   State& state = move.state;
   --state.nic_failures;
@@ -211,9 +218,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
     leave_orphans(move, id);
     if (answered <= end.requests.size()) {
-      end.unanswered += end.requests.size() - answered;
-      end.requests.resize(answered);
-      end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
+      leave_unanswered(end, answered);
       fall_silent(end);
     }
     if (move.program.old.death_ends_service) {
@@ -355,14 +360,9 @@ void track_kill(Tracking& taken) {
   }
 }
 
-// With nothing to lose, not even a pool, stopping would only rule out what need not happen anyway.
 bool can_stop(const Attempt& at) {
-  return std::ranges::any_of(at.fabric.adapters()[at.step.actor].unreliable_ends, [&](EndId id) {
-    const EndState& end = at.state.ends[id];
-    const uint32_t pool = at.program.pool_of(id);
-    return end.dying && (has_accepted(at.state, id) ||
-                         (end.serving && pool != kNone && at.program.pools[pool].is_private()));
-  });
+  return std::ranges::any_of(at.fabric.adapters()[at.step.actor].unreliable_ends,
+                             [&](EndId id) { return at.state.ends[id].dying; });
 }
 
 void stop(Move& move, Step step) {
@@ -370,6 +370,15 @@ void stop(Move& move, Step step) {
     cut_off(move, id);
     move.state.ends[id].dying = false;
   }
+}
+
+// To spare some requests would only be to fall silent after their completions.
+void fire_silence(Move& move, Step step) {
+  EndState& end = move.state.ends[end_to_fall_silent(move.fabric, move.state, step)];
+  fall_silent(end);
+  if (move.program.old.silence_spares_requests) return;
+  leave_unanswered(end, 0);
+  stop_failed_requests(end);
 }
 
 Subject silenced_end(const Attempt& at) {
@@ -402,11 +411,10 @@ constexpr auto kFaultTable = std::to_array<Rule>({
        return at.fabric.adapters()[at.step.actor].unreliable_ends.size();
      },
      .enabled = [](const Attempt& at) { return end_to_fall_silent(at.fabric, at.state, at.step) != kNone; },
-     .fire =
-         [](Move& move, Step step) {
-           fall_silent(move.state.ends[end_to_fall_silent(move.fabric, move.state, step)]);
-         },
-     .subject = silenced_end},
+     .fire = fire_silence,
+     .subject = silenced_end,
+     .track =
+         [](Tracking& taken) { taken.fail_all(end_to_fall_silent(taken.fabric, taken.before, taken.step)); }},
 });
 
 }  // namespace

@@ -118,9 +118,10 @@ bool Fabric::owes_goal(const State& state, uint32_t goal) const {
   return !is_exempt(state, owed.exemption) && !is_met(*this, state, owed);
 }
 
-bool Fabric::owes_nothing(const State& state) const {
+bool Fabric::owes_nothing(const State& state, bool counts_clocks) const {
   for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-    if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd &&
+    if (!program_.threads[thread].is_service && (counts_clocks || !program_.threads[thread].is_clock) &&
+        instruction(state, thread).code != Code::kEnd &&
         !is_exempt(state, program_.threads[thread].exemption)) {
       return false;
     }

@@ -21,11 +21,26 @@ bool awaits_sample(const Request& request) {
   return is_sampled(request.verb) && request.accepted > 0 && is_awaited(request);
 }
 
-bool has_orphan_in(const EndState& end, uint32_t region) { return (end.orphan_regions >> region & 1) != 0; }
+uint32_t turn_of_orphans(const EndState& end, uint32_t region) {
+  return end.orphan_turns.empty() ? 0 : end.orphan_turns[region];
+}
 
-void spoil_orphans(EndState& end) {
+bool precedes(uint32_t turn, uint32_t other) { return other == 0 || turn < other; }
+
+void add_wrong_orphan(EndState& end, uint32_t turn) {
+  if (!precedes(turn, end.orphan_turns.back())) return;
+  std::ranges::replace_if(end.orphan_turns, [&](uint32_t other) { return other >= turn; }, 0);
+  end.orphan_turns.back() = turn;
   end.orphans = kWrongOrphan;
-  end.orphan_regions = 0;
+}
+
+// The turn of a read behind so many atomics that requests wait for. Stale ones that could have come after it
+// do not count.
+uint32_t turn_behind(const EndState& end, uint32_t awaited) {
+  uint32_t index = end.abandoned;
+  for (; awaited > 0 && index < end.unexecuted.size(); ++index)
+    awaited -= end.unexecuted[index].stale ? 0 : 1;
+  return index - end.abandoned + 1;
 }
 
 // The responder serves all that it has accepted before it denies what comes next.
@@ -48,29 +63,42 @@ bool has_wrong_key(const State& state, Verb verb, Grant grant) {
 void change_key(State& state, uint32_t region) {
   state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
   for (EndState& end : state.ends) {
-    if (has_orphan_in(end, region)) spoil_orphans(end);
+    if (const uint32_t turn = turn_of_orphans(end, region); turn != 0) add_wrong_orphan(end, turn);
   }
 }
 
 void forget_orphans(EndState& end) {
   end.orphans = kNoOrphans;
-  end.orphan_regions = 0;
+  end.orphan_turns.clear();
 }
 
-void add_orphan(Move& move, EndId id, Grant grant) {
+void add_orphan(Move& move, EndId id, Grant grant, uint32_t turn) {
   if (grant.region == kNone || !leaves_orphans(move.program, id)) return;
   EndState& end = move.state.ends[id];
-  if (end.orphans == kWrongOrphan || move.state.keys[grant.region] != grant.key) return spoil_orphans(end);
-  end.orphans = kRightOrphans;
-  end.orphan_regions |= int64_t{1} << grant.region;
+  end.orphan_turns.resize(move.program.regions.size() + 1);
+  if (move.state.keys[grant.region] != grant.key) return add_wrong_orphan(end, turn);
+  if (precedes(turn, end.orphan_turns.back()) && precedes(turn, end.orphan_turns[grant.region]))
+    end.orphan_turns[grant.region] = turn;
+  if (end.orphans == kNoOrphans) end.orphans = kRightOrphans;
+}
+
+void advance_orphans(EndState& end, uint32_t atomic) {
+  for (uint32_t& turn : end.orphan_turns)
+    turn -= atomic >= end.abandoned && atomic - end.abandoned + 1 < turn ? 1 : 0;
+}
+
+bool denial_waits(const Program& program, const EndState& end) {
+  return atomics_to_run(end) != 0 && !program.old.denials_ignore_order;
 }
 
 // A responder that is in error or has reset has none.
 void leave_orphans(Move& move, EndId id) {
   const EndState& responder = move.state.ends[peer_of(id)];
   if (responder.is_deaf() || responder.rejoining) return;
-  for (const Request& request : move.state.ends[id].requests) {
-    if (awaits_sample(request)) add_orphan(move, id, request.grant);
+  const EndState& end = move.state.ends[id];
+  for (uint32_t atomics = 0; const Request& request : end.requests) {
+    if (awaits_sample(request)) add_orphan(move, id, request.grant, turn_behind(end, atomics));
+    atomics += is_atomic(request.verb) && is_awaited(request) ? 1 : 0;
   }
 }
 
@@ -104,11 +132,12 @@ Denied denied_by(const Program& program, const State& state, Step deny) {
   const EndState& end = state.ends[deny.actor];
   if (deny.which == 0 && !is_refused(program, state, deny.actor)) {
     const Denied next = next_to_serve(end);
-    return has_wrong_key(state, next.verb, next.grant) ? next : Denied{};
+    const bool waits = next.queue == Denied::kInFlight && denial_waits(program, end);
+    return has_wrong_key(state, next.verb, next.grant) && !waits ? next : Denied{};
   }
   for (uint32_t index = 0; deny.which == 1 && index < end.stale.size(); ++index) {
     const Packet& packet = end.stale[index];
-    if (!reaches_no_responder(program, state, deny.actor) &&
+    if (!reaches_no_responder(program, state, deny.actor) && !denial_waits(program, end) &&
         has_wrong_key(state, packet.verb, packet.grant) &&
         first_stale_accepted(program, state, deny.actor, index) == index) {
       return {Denied::kStale, index, packet.verb, packet.grant};
@@ -138,7 +167,9 @@ uint32_t denied_request(const Attempt& at, const Tracked& tracked) {
 }
 
 bool can_deny_orphan(const Attempt& at) {
-  return at.end().orphans == kWrongOrphan && at.end().unexecuted.empty() &&
+  return at.end().orphans == kWrongOrphan &&
+         (at.program.old.denials_ignore_order ? at.end().unexecuted.empty()
+                                              : at.end().orphan_turns.back() == 1) &&
          !reaches_no_responder(at.program, at.state, at.step.actor);
 }
 
@@ -153,7 +184,7 @@ StepKind timer_of_resending(const Program& program, const State& state, Step ste
 bool can_resend_read(const Attempt& at) {
   const auto is_news = [&](const Request& request) {
     return awaits_sample(request) && request.grant.region != kNone &&
-           !has_orphan_in(at.end(), request.grant.region);
+           turn_of_orphans(at.end(), request.grant.region) == 0;
   };
   return at.step.which < 2 && at.end().orphans != kWrongOrphan &&
          std::ranges::any_of(at.end().requests, is_news) &&

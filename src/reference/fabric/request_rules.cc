@@ -277,7 +277,7 @@ void accept(Move& move, EndId requester) {
   }
 
   if (sender.error && is_sampled(packet.verb)) {
-    add_orphan(move, requester, packet.grant);
+    add_orphan(move, requester, packet.grant, atomics_to_run(sender) + 1);
   }
   // A late packet's request is gone, so any result is dropped.
   if (Request* request = note_accepted(sender, packet)) {
@@ -351,6 +351,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
       sender.unexecuted[index].stale
           ? -1
           : std::count_if(sender.unexecuted.begin(), sender.unexecuted.begin() + index, is_live);
+  advance_orphans(sender, index);
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
   sender.abandoned -= index < sender.abandoned ? 1 : 0;
   const size_t items = responder.placement.size();

@@ -308,7 +308,7 @@ void discard(Move& move, EndId requester) {
   EndState& end = move.state.ends[requester];
   blur_fits(end, StaleFit::kDue);
   const bool needs_reply = replies(end.in_flight.front().verb);
-  if (needs_reply && !end.error && move.program.strays(requester).are_heeded) {
+  if (needs_reply && !end.error) {
     move.reach(move.program.points.full(requester / 2, Points::kStray));
   }
   if (takes_stale_result(end)) {

@@ -202,7 +202,11 @@ void close_end(Move& move, EndId id);  // Unless its dead adapter ignores that.
 void forget_orphans(EndState& end);
 // The end is about to give up its requests, but its responder keeps the reads that it has yet to serve.
 void leave_orphans(Move& move, EndId id);
-void add_orphan(Move& move, EndId id, Grant grant);
+void add_orphan(Move& move, EndId id, Grant grant, uint32_t turn);
+void advance_orphans(EndState& end, uint32_t atomic);  // That one of `unexecuted` is about to run.
+inline uint32_t atomics_to_run(const EndState& end) { return end.unexecuted.size() - end.abandoned; }
+// Whether a packet that arrives now with a wrong key has atomics to wait for.
+bool denial_waits(const Program& program, const EndState& end);
 
 // Takes the end's newest request apart.
 void make_pieces(EndState& end);
@@ -266,6 +270,8 @@ void repair_loss(Move& move, EndId end, StepKind kind);
 uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter);
 void kill(Move& move, uint32_t adapter, uint32_t way);
 void cut_off(Move& move, EndId id);  // From its adapter: it fails, and loses what it has accepted.
+// Whether the end has anything that its adapter would lose by stopping.
+bool has_accepted(const State& state, EndId id);
 // The end that a kFallSilent names, if it can; else kNone.
 EndId end_to_fall_silent(const Fabric& fabric, const State& state, Step step);
 void fall_silent(EndState& end);
@@ -290,8 +296,8 @@ void write_back(const Move& move, uint32_t address);
 
 // buffered_call_rules.cc
 
-// Counts what a `poll` or `recv` has taken, if the store buffer keeps that call. Gives whether it does.
-bool buffer_call(Move& move, uint32_t thread, Code code, EndId end, uint32_t taken);
+// Counts what a post, `poll` or `recv` has taken, if the store buffer keeps that call. Gives whether it does.
+bool buffer_call(Move& move, uint32_t thread, const Instruction& at, EndId end, uint32_t taken);
 // How much such calls have taken that the viewer, a thread or kTheAdapter, has yet to see.
 uint32_t hidden_from(const Program& program, const State& state, uint32_t viewer, Code code, EndId end);
 // That store reaches memory. The calls behind it show, unless an older store is left.

@@ -211,8 +211,8 @@ struct EndAtRest {
   // Of the next packet that its peer takes. Unless strays are followed, only those count that come while it
   // rejoins.
   Precursor precursor = Precursor::kNothing;
-  uint32_t forestalled = 0;    // So many of the first requests in flight have taken old acknowledgements.
-  int64_t orphan_regions = 0;  // A bit for each, while `orphans` is kRightOrphans.
+  uint32_t forestalled = 0;  // So many of the first requests in flight have taken old acknowledgements.
+  std::vector<uint32_t> orphan_turns;  // See Orphans. Empty if there is none.
   bool operator==(const EndAtRest&) const = default;
 };
 
@@ -236,8 +236,8 @@ struct BufferedStore {
   uint32_t address = 0;
   int64_t value = 0;
   bool fenced = false;  // Under `arm`: a post or a `store_fence` follows it, so no later store can pass.
-  // By Thread::buffered_calls: the places that polls have freed right behind it, or the notices that were
-  // received there. With a pool, 1 stands for any number of notices.
+  // By Thread::buffered_calls: the places that polls have freed or posts have taken right behind it, or the
+  // notices that were received there. With a pool, 1 stands for any number of notices.
   std::vector<uint32_t> taken;
   bool operator==(const BufferedStore&) const = default;
 };

@@ -42,6 +42,7 @@ Wait take_copy(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
   const uint32_t first = first_copy_taken(end, index);
   if (is_denied(move.state, end.copies[index])) {
+    if (denial_waits(move.program, end)) return Wait::kForOthers;
     go_into_error(move, peer_of(id), Status::kFlushed);
     return Wait::kNot;
   }
@@ -123,7 +124,7 @@ uint32_t first_copy_taken(const EndState& end, uint32_t index) {
 void note_post(Move& move, EndId id) {
   const Strays& strays = move.program.strays(id);
   EndState& end = move.state.ends[id];
-  end.has_strays = strays.can_meet_reset;
+  end.has_strays = strays.are_kept;
   // A responder fails if the packets of two requests mix.
   const bool can_mix = strays.are_long && (end.has_old_answers || !end.stale.empty() || end.displaced);
   leave_out_if(can_mix || (end.has_old_answers && !strays.are_plain), move, id, Points::kStray);
@@ -159,7 +160,7 @@ void strays_meet_requesters_reset(Move& move, EndId id) {
   const Strays& strays = move.program.strays(id);
   EndState& end = move.state.ends[id];
   if (!strays.are_followed) {
-    return leave_out_if(end.has_strays, move, id, Points::kCopies);
+    return leave_out_if(end.has_strays && strays.can_meet_reset, move, id, Points::kCopies);
   }
   // Only a refusal can answer a packet that was not taken.
   end.has_old_answers |= end.has_strays && (end.precursor != Precursor::kNothing || !strays.are_plain);
@@ -173,7 +174,7 @@ void strays_meet_responders_reset(Move& move, EndId id) {
   const bool is_left_ahead = end.rejoining && !end.error && end.precursor != Precursor::kNothing;
   leave_out_if(is_left_ahead, move, id, Points::kStray);
   if (!strays.are_followed) {
-    return leave_out_if(end.has_strays, move, id, Points::kCopies);
+    return leave_out_if(end.has_strays && strays.can_meet_reset, move, id, Points::kCopies);
   }
   for (Copy& copy : end.copies) {
     copy.is_live = true;

@@ -336,7 +336,7 @@ class ThreadRun {
   void poll(const Instruction& at, EndId id) {
     EndState& end = state_.ends[id];
     const Completion completion = take_oldest(end.completions);
-    buffer_call(move_, index_, at.code, id, completion.places);
+    buffer_call(move_, index_, at, id, completion.places);
     give(at, static_cast<int64_t>(completion.status));
     set(at.id_variable, completion.id);
     set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
@@ -367,7 +367,7 @@ class ThreadRun {
 
   void receive(const Instruction& at, EndId id) {
     give(at, take_oldest(state_.ends[id].notices));
-    if (!buffer_call(move_, index_, at.code, id, 1)) {
+    if (!buffer_call(move_, index_, at, id, 1)) {
       give_back_receive(move_, id);
     }
   }
@@ -410,6 +410,7 @@ class ThreadRun {
       return join_send_queue(move_, id, std::move(request));
     }
     fence_stores();
+    buffer_call(move_, index_, at, id, 1);
     self_.posts.push_back({static_cast<uint32_t>(self_.stores.size()), self_.pc, id, std::move(request)});
     ++end.buffered;
   }

@@ -174,6 +174,8 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
       is_abandoned(plan, fabric, state, peer_of(id))) {
     state.ends[peer_of(id)].error = true;
     state.ends[peer_of(id)].timed_out = false;
+    rules::Move move{fabric, plan.program, state, nullptr};
+    rules::flush_receives(move, peer_of(id));
   }
 }
 

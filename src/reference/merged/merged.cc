@@ -304,8 +304,18 @@ class MergedSteps {
     }
   }
 
+  // See "A stop" in merge/dead/dead_values.cc.
+  bool would_stop_show(EndId id) const {
+    const EndState& end = state_.ends[id];
+    return end.dying && (!end.error || rules::has_accepted(state_, id) ||
+                         (end.serving && has_own_pool(plan_.program, id)));
+  }
+
   void offer_stop(Step stop) const {
-    if (fabric_.enabled(state_, stop)) {
+    if (fabric_.enabled(state_, stop) &&
+        (!plan_.reductions.applies(Reduction::kDeadValues) ||
+         std::ranges::any_of(fabric_.adapters()[stop.actor].unreliable_ends,
+                             [&](EndId id) { return would_stop_show(id); }))) {
       offer(stop.kind, fabric_.adapters()[stop.actor].unreliable_ends.front(), 0,
             [&](StepBuilder& run) { return run.take(stop); });
     }

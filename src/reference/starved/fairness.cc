@@ -202,7 +202,8 @@ Conduct Fairness::conduct(const Taken& taken, Duties due) const {
     if (goals[goal].is_fair && fabric_.owes_goal(taken.after, goal) && !is_among(goal, taken.outcome.goals))
       conduct.lacks.push_back(goal);
   }
-  if (must_finish(fabric_.program()) && !fabric_.owes_nothing(taken.after))
+  if (must_finish(fabric_.program()) &&
+      !fabric_.owes_nothing(taken.after, fabric_.program().old.finish_awaits_clocks))
     conduct.lacks.push_back(goal_of_finish(fabric_.program()));
   add_held_time(fabric_, taken.before, taken.step, conduct);
   return conduct;

@@ -68,6 +68,12 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
   return open;
 }
 
+// Whether a word has lifted the goal, or for kAnyGoal all that is owed.
+inline bool is_called_off(const Fabric& fabric, const State& state, uint32_t goal) {
+  return goal == kAnyGoal ? watches_duties(fabric.program()) && fabric.owes_nothing(state)
+                          : fabric.program().goals[goal].is_watched && !fabric.owes_goal(state, goal);
+}
+
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
   if (outcome.cut) return stands_for(goal, outcome.goals) && (goal != kAnyGoal || outcome.progress);
   return !outcome.ok() || (goal == kAnyGoal ? outcome.progress : is_among(goal, outcome.goals));

@@ -42,6 +42,7 @@ struct LiteralClosure {
     parents.resize(1);
     for (uint32_t node = 0; node < states.size() && !is_too_large(); ++node) {
       decode(states[node], state);
+      if (is_called_off(literal.fabric(), state, goal)) graph.add_exempt(node);
       const auto add = [&](const Transition& transition) {
         if (is_too_large()) {
           return;
@@ -96,11 +97,9 @@ Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal, L
 
 // A run from a state that is stuck can come to where the goal is no longer owed, which shows nothing.
 bool ends_exempt(const Hang& hang, const Fabric& fabric, State state) {
-  const uint32_t goal = hang.violation.goal;
-  if (goal == kAnyGoal ? !watches_duties(fabric.program()) : !fabric.program().goals[goal].is_watched)
-    return false;
+  if (!watches_duties(fabric.program())) return false;
   for (const Step step : hang.continuation) fabric.apply(state, step);
-  return goal == kAnyGoal ? fabric.owes_nothing(state) : !fabric.owes_goal(state, goal);
+  return is_called_off(fabric, state, hang.violation.goal);
 }
 
 Hang hang_ahead_of_exemption(const Fabric& fabric, const State& start, uint32_t goal) {

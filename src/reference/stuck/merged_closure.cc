@@ -42,6 +42,7 @@ class MergedClosure {
       if (node == kStatesBeforeLooseRuns && is_hopeless())
         return Hopelessness{steps_back_from(nodes_.size() - 1).size()};
       take(node, state);
+      if (has_cuts_ && is_called_off(merged_->fabric(), state, goal)) graph.add_exempt(node);
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
         if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals);

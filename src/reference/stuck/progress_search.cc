@@ -37,6 +37,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
     if (is_new) {
       encode(state, stack.emplace_back(parents.size(), "").second);
       parents.push_back(node);
+      if (has_cuts_ && is_called_off(semantics_.fabric(), state, goal)) graph.add_exempt(index);
     }
     if (node != kNone && has_cuts_) {
       graph.add_step(node, index, deed, outcome.goals);

@@ -123,7 +123,7 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   } else if (at.is_late) {
     words.detail += ", late";
   }
-  if (is_on_end(at.code) && !before.threads[thread].stores.empty() &&
+  if (is_on_end(at.code) && !at.shows_at_once && !before.threads[thread].stores.empty() &&
       program.threads[thread].buffered_call(at.code, fabric.picked(before, step)) != kNone) {
     words.detail += ", which shows only behind its buffered stores";
   }
