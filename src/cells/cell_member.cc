@@ -12,6 +12,7 @@ using search::Setback;
 namespace {
 
 constexpr uint64_t kWelcomesPerSuspicion = 5;
+constexpr uint64_t kSuspicionsForAWelcome = 2;
 constexpr uint32_t kMostDamages = 3;
 
 }  // namespace
@@ -25,17 +26,27 @@ void CellMember::assign(const Assignment& assignment) {
   if (!group_.assign(assignment)) return;
   const MemberId self = setup_.config.self;
   // A leader that is to leave goes on until the next takes over, which may first have to be let in.
-  const bool lingers = leader_ && leader_->course() >= Leader::Course::kSearching && !outcome_ &&
+  const bool lingers = leader_ && leader_->course() >= Leader::Course::kTakingStock && !outcome_ &&
                        std::ranges::count(assignment.leaving, self) > 0;
-  if (assignment.leader != self && !lingers) leader_.reset();
+  if (assignment.leader != self && !lingers) resign();
   if (assignment.leader != self) named_us_.reset();
   if (leader_) leader_->assign(assignment);
+}
+
+void CellMember::resign() {
+  if (!std::exchange(leader_, nullptr) || group_.links() == nullptr) return;
+  const Assignment& assignment = group_.assignment();
+  if (std::ranges::count(assignment.leaving, setup_.config.self) == 0) return;
+  group_.links()
+      ->to(assignment.leader, search::Lane::kControl)
+      .send(search::encode(Letter(Order(Resignation{}))));
 }
 
 void CellMember::enter(MemberId leader) {
   if (leader != setup_.config.self) leader_.reset();
   obeyed_ = {group_.links()->epoch().term, leader};
   setback_.reset();
+  has_resigned_ = false;
   owner_.reset();  // Its memory is free before the next takes any.
   shelf_.tidy();
   owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_, shelf_, vault_);
@@ -44,7 +55,11 @@ void CellMember::enter(MemberId leader) {
 bool CellMember::awaits_welcome() {
   if (leader_ || group_.assignment().leaving.empty() || (owner_ && owner_->has_started())) return false;
   if (!named_us_) named_us_ = setup_.now_us();
-  return setup_.now_us() - *named_us_ < setup_.config.tuning.suspect_after_us / kWelcomesPerSuspicion;
+  // An epoch of its own would cost the leavers their cells, so it waits longer for one that has greeted it.
+  const bool is_greeted = owner_ && std::ranges::count(group_.assignment().leaving, obeyed_.leader) > 0;
+  const uint64_t suspicion_us = setup_.config.tuning.suspect_after_us;
+  return !has_resigned_ && setup_.now_us() - *named_us_ < (is_greeted ? kSuspicionsForAWelcome * suspicion_us
+                                                                      : suspicion_us / kWelcomesPerSuspicion);
 }
 
 void CellMember::lead() {
@@ -67,6 +82,8 @@ void CellMember::lead() {
 void CellMember::take_order(MemberId from, const Order& order) {
   const auto* takeover = std::get_if<Takeover>(&order);
   if (takeover != nullptr ? takeover->term <= obeyed_.term : from != obeyed_.leader) return;
+  has_resigned_ = std::holds_alternative<Resignation>(order);
+  if (has_resigned_) return;
   if (takeover != nullptr) obeyed_ = *takeover;
   if (from != setup_.config.self && leader_ && obeyed_.term >= group_.assignment().term) leader_.reset();
   if (owner_) return owner_->take(order);
@@ -124,7 +141,7 @@ bool CellMember::work() {
   take_letters();
   worked = leader_->work() || worked;
   if (group_.assignment().leader != setup_.config.self && !leader_->is_in_epoch()) {
-    leader_.reset();
+    resign();
     return true;
   }
   if (leader_->course() == Leader::Course::kEnded) outcome_ = leader_->outcome();

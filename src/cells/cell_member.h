@@ -40,6 +40,7 @@ class CellMember final : public SearchMember {
  private:
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const override;
   void enter(MemberId leader);
+  void resign();
   bool awaits_welcome();
   void lead();
   void take_order(MemberId from, const Order& order);
@@ -54,6 +55,7 @@ class CellMember final : public SearchMember {
   Vault vault_{setup_};
   search::Membership group_;
   std::optional<uint64_t> named_us_;  // When it was first named as the leader.
+  bool has_resigned_ = false;         // The leader that it obeys.
   Takeover obeyed_;                   // The leader of the epoch, or the last to take it over.
   std::unique_ptr<Owner> owner_;      // Null after a setback, until the next epoch.
   std::unique_ptr<Leader> leader_;

@@ -4,6 +4,7 @@
 
 #include "scheduler/candidates.h"
 #include "scheduler/drains.h"
+#include "scheduler/headway.h"
 #include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
@@ -91,9 +92,8 @@ bool adopt(State& state, JobEntry& job) {
 }
 
 void call_in_holders(State& state, JobEntry& job) {
-  const bool behind = uint64_t{10} * (job.progress.level + 1) < uint64_t{9} * job.note.best_levels;
   if (job.members.empty() || job.holders.empty() || job.phase == Phase::kSuspending || job.found ||
-      !(job.changed() || behind))
+      !(job.changed() || is_far_behind(job)))
     return;
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "report/result.h"
+#include "scheduler/headway.h"
 #include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
@@ -89,11 +90,11 @@ int64_t counted_ms(const JobEntry& job) {
 void charge_time(State& state, JobEntry& job, const TaskReport& before, const TaskReport& now) {
   const int64_t among = before.status.phase == MemberPhase::kFinished ? 1 : size_in_whole_fleet(state, job);
   const int64_t spent_ms = now.spent_ms / among - before.spent_ms / among;
-  if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
+  if (job.redo_ms > 0 && is_behind(job)) {
     job.redo_ms -= spent_ms;
   } else {
     job.note.spent_ms += spent_ms;
-    job.open_level_ms += spent_ms;
+    job.open_level_ms += job.goes_by_cells() ? 0 : spent_ms;  // Their states show what a loss takes.
     tell_sharers(state, job);
   }
 }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less memory only if it could grow so much.
 
+// A proof by cells fills half of any group with logs and copies, most of which it can do without.
+constexpr double kMostFillOfCells = 0.75;
+
 constexpr int64_t kLeastHandedOverMs = 10'000;
 
 // Of a job that is set aside. It must pass the whole line to move its logs, which is dearer than a short
@@ -92,7 +95,9 @@ bool can_take_over(const State& state, const JobEntry& job, const std::vector<co
   const uint64_t leader_bytes = leader == job.members.end() ? 0 : leader->worker->room_bytes;
   const uint64_t held_bytes = std::max(job.note.peak_bytes, job.note.earlier_bytes);
   // As in search::needed_members(), which counts in workers of the leader's size.
-  const double usual_bytes = search::kWantedFill * static_cast<double>(memory_bytes + room_bytes) / 2;
+  const double usual_bytes = job.goes_by_cells()
+                                 ? kMostFillOfCells * static_cast<double>(room_bytes)
+                                 : search::kWantedFill * static_cast<double>(memory_bytes + room_bytes) / 2;
   const uint64_t too_little_bytes = (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes;
   return room_bytes > std::max(job.note.cramped_bytes, too_little_bytes) &&
          usual_bytes >= static_cast<double>(held_bytes) &&

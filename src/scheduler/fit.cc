@@ -46,6 +46,7 @@ bool call_back(JobEntry& job) {
   const bool may_grow = job.size() < std::min(job.wish(), job.usable);
   bool called = false;
   for (MemberEntry& member : job.members) {
+    if (member.worker->stopping && job.goes_by_cells()) continue;
     if ((may_grow && !member.guest) || member.drains()) called |= std::exchange(member.leaving, false);
   }
   if (called) job.mark_changed();

@@ -8,6 +8,7 @@
 #include "scheduler/costs.h"
 #include "scheduler/deadlines.h"
 #include "scheduler/failures.h"
+#include "scheduler/headway.h"
 #include "scheduler/repair.h"
 #include "scheduler/revoking.h"
 #include "scheduler/roster.h"
@@ -36,10 +37,8 @@ void sample_level(JobEntry& job, const MemberStatus& status) {
 
 void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   JobNote& note = job.note;
-  if (status.closed_levels > note.best_levels || status.traced_steps > note.best_traced) {
+  if (note_headway(state, job, status)) {
     if (note.troubled_ms > 0) state.unsaved.insert({Record::kNote, job.id()});
-    note.best_levels = std::max(note.best_levels, status.closed_levels);
-    note.best_traced = std::max(note.best_traced, status.traced_steps);
     acquit(state, job);
     job.retried_room_bytes = 0;
     note.troubled_ms = 0;
@@ -63,8 +62,10 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
   // Until it has caught up with the search before, that one is the better guide.
+  const bool has_no_forecast = status.by == SearchBy::kCells && status.ahead_s == 0;  // As after a hand-over.
+  if (has_no_forecast) job.progress.level = std::max(status.level, before.level);
   const bool is_blind = status.is_unordered()
-                            ? status.width == 0
+                            ? status.width == 0 || has_no_forecast
                             : status.level_work_s == 0 || status.states < job.earlier_states;
   if (is_blind) {
     job.progress.level_work_s = std::max(status.level_work_s, before.level_work_s);

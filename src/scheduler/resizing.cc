@@ -14,6 +14,9 @@ namespace {
 constexpr double kPayback = 1.5;      // A move for speed must save this many times what it costs.
 constexpr uint32_t kLeastGrowth = 8;  // It adds an eighth, unless that is more than the job can use.
 constexpr double kShortLevelS = 0.1;
+// A proof takes a while to show up a slow link, and then searches that member's share again. So even a small
+// one shuns it for a minute.
+constexpr uint32_t kLeastHeldUp = 48;
 constexpr int64_t kLongCompileMs = 10'000;
 // A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
 constexpr int64_t kLongestLeavingMs = 120'000;
@@ -394,11 +397,12 @@ class Resizer {
   void replace_slow(const Allotment& share) {
     JobEntry& job = *share.job;
     if (!job.is_in(MemberPhase::kSearching) || job.progress.term != job.term) return;
-    if (job.progress.slow.size() > 2 + job.size() / 16) return;  // So many are noise.
+    if (job.progress.slow.size() > 2 + job.size() / (job.goes_by_cells() ? 3 : 16))
+      return;  // So many are noise.
     for (const MemberId id : job.progress.slow) {
       if (job.member(id) == nullptr || !job.member(id)->stays() || !job.member(id)->worker->guests.empty())
         continue;
-      state_.mark_slow(*job.member(id)->worker, job.goes_by_cells() ? job.size() : 0);
+      state_.mark_slow(*job.member(id)->worker, job.goes_by_cells() ? std::max(job.size(), kLeastHeldUp) : 0);
       if (job.progress.level_work_s > kShortLevelS * job.size()) continue;
       if (job.size() > job.need() && spare_and_swift() == 0) {
         job.member(id)->leaving = true;
@@ -445,7 +449,9 @@ class Resizer {
     const bool drains = job.runs() && std::ranges::any_of(job.members, &MemberEntry::drains) &&
                         can_leave_drained(state_, job);
     for (MemberEntry& member : job.members) {
-      const bool spared = member.worker->drains() ? drains : member.guest && size >= share.need;
+      // One that has had SIGTERM goes in any case, and only a leaver passes on its pieces of a base.
+      const bool must_go = member.worker->stopping && job.goes_by_cells() && size > 0;
+      const bool spared = member.worker->drains() ? drains || must_go : member.guest && size >= share.need;
       if (spared && !std::exchange(member.leaving, true)) job.mark_changed();
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };

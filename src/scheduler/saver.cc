@@ -22,14 +22,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Strike, cause, worker, why, times, serial, until_ms,
                                                 needed_bytes, process, in_a_row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Strikes, list)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
-                                                best_levels, best_traced, crashes, strikes, recoveries,
-                                                served_ms, elapsed_ms, stage, identity, peak_bytes,
-                                                cramped_bytes, shortages, troubled_ms, finding, found,
-                                                of_part, had_cells, spent_ms, earlier_bytes, whole, attempt,
-                                                searched_by, names_digests, fit, walk, turn_ms, searches,
-                                                purpose, has_group, next_try_ms, cost, name, expected_states,
-                                                held_s, activities, lost_work_s, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    JobNote, large, admitted, group_size, peak_need, too_few, best_levels, best_traced, crashes, strikes,
+    recoveries, served_ms, elapsed_ms, stage, identity, peak_bytes, cramped_bytes, shortages, troubled_ms,
+    finding, found, of_part, had_cells, spent_ms, earlier_bytes, whole, attempt, searched_by, names_digests,
+    fit, walk, turn_ms, searches, purpose, has_group, next_try_ms, cost, name, expected_states, held_s,
+    activities, lost_work_s, news, best_states, headway_states)
 
 namespace {
 

@@ -191,7 +191,9 @@ struct JobNote {
   uint32_t too_few = 0;           // The most workers on which it has run out of room.
   uint32_t best_levels = 0;       // The most that it has ever closed.
   uint32_t best_traced = 0;
-  uint32_t crashes = 0;  // Since those two last grew.
+  uint64_t best_states = 0;     // These two are by cells. The most that it has ever had,
+  uint64_t headway_states = 0;  // and when it last got on.
+  uint32_t crashes = 0;         // Since it last got on. See headway.h.
   uint64_t peak_bytes = 0;
   uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;

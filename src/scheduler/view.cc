@@ -33,7 +33,7 @@ std::string delay_of(const State& state, const JobEntry& job) {
     return fmt::format("its trace, though it was {}: {}{}", job.cancel_reason, job.note.finding,
                        job.members.empty() ? "; that waits for " + job.waiting : "");
   }
-  const bool has_logs = !job.holders.empty() && job.note.best_levels > 0 && !job.found;
+  const bool has_logs = !job.holders.empty() && job.note.best_levels + job.note.best_states > 0 && !job.found;
   if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs)) {
     if (progress.by == SearchBy::kRuns) return job.waiting + "; its random runs are set aside";
     return fmt::format("{}; it is set aside at {} {}", job.waiting,

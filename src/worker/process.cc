@@ -17,6 +17,7 @@
 #include "base/memory_limit.h"
 #include "base/printable.h"
 #include "base/work_time.h"
+#include "compiler/jit/native_module.h"
 #include "job/fair_cycles.h"
 #include "job/final_progress.h"
 #include "job/plan.h"
@@ -273,6 +274,7 @@ class Process final : public WorkerHost {
 
   std::string test_machine() override {
     try {
+      compiler::test_loading();
       test_children();
     } catch (const std::exception& error) {
       return error.what();

@@ -251,6 +251,9 @@ void Worker::measure_core(uint64_t passed_us) {
   const uint64_t before_us = std::exchange(cpu_us_, host_.cpu_us());
   if (tasks_.empty()) core_share_ = 0;
   if (std::exchange(waited_, false) || std::ranges::any_of(tasks_, kHasChild)) return;
+  // One long gap is a pause, and only several show a share.
+  const bool is_gap = passed_us > 2 * kReportUs;
+  if (!std::exchange(was_gap_, is_gap) && is_gap) return;
   busy_us_ += passed_us;
   busy_cpu_us_ += cpu_us_ - before_us;
   if (busy_us_ < 2 * kReportUs) return;

@@ -199,6 +199,7 @@ class Worker {
   uint64_t cpu_us_ = 0;
   uint64_t busy_us_ = 0;      // Between reviews in which it never waited: the time on the clock,
   uint64_t busy_cpu_us_ = 0;  // and on the processor.
+  bool was_gap_ = false;
   double core_share_ = 0;
   uint64_t roomy_us_ = 0;   // When no job was last short of memory because of another.
   uint64_t served_us_ = 0;  // When the one that the others waited for last worked.

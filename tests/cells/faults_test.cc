@@ -51,6 +51,47 @@ TEST(CellFaults, OnlyALeaderThatIsLostCountsAsARecovery) {
   }
 }
 
+// The first member gives cells to the others, which then have states that it alone had counted.
+TEST(CellFaults, TheCountComesBackAfterALoss) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  group.config.final_progress = 0;
+  group.config.tuning.cell_states = 2'000;
+  begin_with(group, 1);
+  run_to_states(group, 4'000);
+  const MemberId first = group.assignment.leader;
+  begin_with(group, 2);
+  run_to_states(group, 9'000);
+  group.kill(first);
+  group.assign();
+  uint64_t states = 0;
+  group.run_until([&] { return states = group.leader().status().states, false; });
+  EXPECT_EQ(states, group.finish().states);
+}
+
+// The second leader is named while the first still leads, and the third before the second has taken stock.
+TEST(CellFaults, NothingIsLostIfAllLeaveOneByOneAsOthersCome) {
+  for (uint64_t gap_us = 0; gap_us < 8'000 && !HasFailure(); gap_us += 1'000) {
+    SCOPED_TRACE(gap_us);
+    TestGroup group(lanes_model(long_lanes()), cells_config());
+    group.config.tuning.checkpoint_us_per_byte = 0;
+    group.config.tuning.checkpoint_us = 100;
+    group.config.tuning.most_lost_us = SearchTuning().most_lost_us;
+    group.max_delay_us = 2'000;
+    begin_with(group, 4);
+    run_to_states(group, 8'000);
+    Assignment& assignment = group.assignment;
+    assignment.leaving = {assignment.leader};
+    std::erase(assignment.members, assignment.leader);
+    group.assign();
+    group.run_for(gap_us);
+    std::ranges::copy(std::exchange(assignment.members, {}), std::back_inserter(assignment.leaving));
+    begin_with(group, 4);
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().released.size() == 4; }));
+    EXPECT_GE(group.leader().status().states, 8'000);
+    expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+  }
+}
+
 TEST(CellFaults, OnlyAStragglerIsNamedAsSlow) {
   TestGroup group(lanes_model(long_lanes()), cells_config());
   group.config.tuning.suspect_after_us = 20'000;
@@ -63,6 +104,24 @@ TEST(CellFaults, OnlyAStragglerIsNamedAsSlow) {
     return false;
   });
   EXPECT_EQ(named, std::set{straggler});
+}
+
+TEST(CellFaults, AMemberBehindASlowLinkIsNamedAsSlowAndAPausedOneIsNot) {
+  for (const bool is_paused : {false, true}) {
+    const LanesOptions lanes{.lanes = 5, .length = 9, .back_edges = true, .padding_words = 4};
+    TestGroup group(lanes_model(lanes), cells_config(lanes));
+    group.config.tuning.suspect_after_us = 20'000;
+    begin_with(group, 6);
+    run_to_states(group, 5'000);
+    const MemberId member = any_follower(group);
+    is_paused ? group.pause(member, 50'000) : group.throttle(member, 4);
+    std::set<MemberId> named;
+    group.run_until([&] {
+      for (const MemberId slow : group.leader().status().slow) named.insert(slow);
+      return !named.empty();
+    });
+    EXPECT_EQ(named, is_paused ? std::set<MemberId>() : std::set{member});
+  }
 }
 
 TEST(CellFaults, NewcomersGetWorkAndNobodyStartsAgain) {

@@ -179,6 +179,35 @@ TEST_P(CellLaps, ABaseOutlastsAllWhoMadeIt) {
   EXPECT_GT(least_states(), 5'000);
 }
 
+// No worker has all pieces of the base, and each saves checkpoints of the search that has begun again.
+TEST_P(CellLaps, ImagesAreKeptForWorkersThatComeBackOneByOne) {
+  group.config.tuning.most_lost_us = 20'000;
+  group.config.tuning.checkpoint_us = 100;
+  begin(8);
+  run_to_states(group, 18'000);
+  for (const auto& disk : cut_power(group)) {
+    if (!members.empty() && group.leader().status().states > 12'000) break;
+    members.push_back(group.start(disk));
+    group.assign();
+    group.run_for(25'000);
+  }
+  EXPECT_GT(group.leader().status().states, 12'000);
+  least_states();
+}
+
+TEST_P(CellLaps, ASteadyProofSaysHowManyStatesItExpectsAndThatItIsLong) {
+  group.config.tuning.most_lost_us = 2'000;
+  begin(3);
+  EXPECT_FALSE(group.leader().status().is_long);
+  for (const uint64_t states : {4'000, 10'000, 18'000}) {
+    run_to_states(group, states);
+    const StateRange range = group.leader().status().expected_states.value_or(StateRange());
+    EXPECT_LE(range.least, by_levels().states);
+    EXPECT_GE(range.most, by_levels().states);
+  }
+  EXPECT_TRUE(group.leader().status().is_long);
+}
+
 TEST_P(CellLaps, LeaversStayUntilTheBaseHasMoved) {
   begin(3);
   run_to_states(group, 15'000);
@@ -188,6 +217,25 @@ TEST_P(CellLaps, LeaversStayUntilTheBaseHasMoved) {
   while (!group.assignment.leaving.empty()) group.kill(group.assignment.leaving[0]);
   group.assign();
   EXPECT_GT(least_states(), 5'000);
+}
+
+TEST(CellRanges, ALeaverLeadsOnIfItsSuccessorIsLostBeforeItHasAnswered) {
+  const SearchOutcome by_levels = on_one_thread(kLong);
+  for (const uint64_t states : {1, 40, 100, 400}) {
+    TestGroup group(lanes_model(kLong), laps_config(true));
+    Assignment& assignment = group.assignment;
+    begin_with(group, 1);
+    run_to_states(group, states);
+    assignment.leaving = std::exchange(assignment.members, {});
+    group.add_members(1);
+    group.pause(assignment.members[0], 1'000'000);
+    group.assign();
+    group.run_for(50'000);
+    group.kill(assignment.members[0]);
+    assignment.members = std::exchange(assignment.leaving, {});
+    group.assign();
+    expect_same_proof(group.finish(), by_levels);
+  }
 }
 
 const LanesOptions kStormy{.lanes = 3, .length = 4, .progress_lanes = 1, .first_length = 300};

@@ -264,6 +264,30 @@ TEST(Pauses, OneInTheMiddleOfAStepMakesNoMemberSlow) {
   EXPECT_TRUE(group.leader().outcome());
 }
 
+// It has no work afterwards, so only that step could speak of its speed.
+TEST(Pauses, OneInALastStepMakesNoMemberSlow) {
+  for (const uint32_t states : {3'000, 6'000, 9'000}) {
+    std::function<void()> pause;
+    const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+      if (pause) pause();
+      return real.expand(records);
+    };
+    TestGroup group(std::make_shared<MeddledModel>(lanes_model(long_lanes()), expand), cells_config());
+    begin_with(group, 5);
+    group.run_until([&] { return group.leader().status().states >= states; });
+    const MemberId paused = any_follower(group);
+    const uint64_t absence_us = short_absence_us(group.config.tuning);
+    bool has_paused = false;
+    pause = [&] {
+      if (group.working() != paused || std::exchange(has_paused, true)) return;
+      group.spend(absence_us);
+      group.pause(paused, absence_us);
+    };
+    group.run_until([&] { return !group.leader().status().slow.empty(); });
+    EXPECT_TRUE(group.leader().outcome());
+  }
+}
+
 TEST(Pauses, AValueWithDearStatesMakesNoMemberSlow) {
   constexpr uint64_t kDearValue = 20;
   constexpr uint64_t kStateUs = 2'000;

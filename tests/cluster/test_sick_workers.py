@@ -1,5 +1,6 @@
 """No failure of a worker's machine becomes a job's result."""
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -98,6 +99,27 @@ def test_a_worker_that_loses_its_children_ends_no_job(start_cluster):
         assert [result["verdict"] for result in results] == ["violation"] * 60
         assert "worker-0 is sick" in "".join(log.read_text() for log in cluster.dir.glob("logs/coord*"))
     eventually(lambda: workers(cluster)["worker-0"]["state"] == "idle")
+
+
+def forbid_new_code():
+    """As MemoryDenyWriteExecute does, from Linux 6.3 on."""
+    pr_set_mdwe, refuse_exec_gain = 65, 1
+    if ctypes.CDLL(None).prctl(pr_set_mdwe, refuse_exec_gain, 0, 0, 0) != 0:
+        raise OSError
+
+
+def test_a_worker_that_may_not_run_new_code_is_sick_and_ends_no_job(start_cluster):
+    cluster = start_cluster(0)
+    try:
+        start_worker(cluster, "hardened", "--memory", "1G", preexec_fn=forbid_new_code)
+    except subprocess.SubprocessError:
+        pytest.skip("this kernel cannot forbid it")
+    [job] = cluster.submit(0, litmus_job())
+    eventually(lambda: workers(cluster)["hardened"]["state"] == "sick")
+    assert "may not make memory executable" in workers(cluster)["hardened"]["reason"]
+    start_worker(cluster, "sound", "--memory", "1G")
+    [result] = cluster.jobs("wait", job["job"])
+    assert result["verdict"] == "violation"
 
 
 def test_a_violation_outlasts_a_worker_that_cannot_replay_it(start_cluster, tmp_path):

@@ -53,6 +53,17 @@ TEST_F(Unequal, ADrainMovesNoJobToAWorkerThatItWouldOutgrow) {
   }
 }
 
+TEST_F(Unequal, WorkersWithNoticeLeaveAProofHoweverMuchItHolds) {
+  add({1, 1, 1, 1});
+  const JobId job = fleet.submit({.states = 2e10, .messages = 20, .by_cells = true, .bytes_per_state = 60});
+  run_to(job, 1.2e9);
+  add({1, 1, 1, 1});
+  for (size_t node = 0; node < 4; ++node) fleet.give_notice(node);
+  fleet.run_for(20);
+  EXPECT_THAT(fleet.group_of(job), testing::Each(testing::Ge(4)));
+  EXPECT_EQ(fleet.scheduler->status().recoveries_total, 0);
+}
+
 TEST_F(Unequal, ADrainMovesAJobToAsManySmallWorkersAsItNeeds) {
   add({1});
   const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01});

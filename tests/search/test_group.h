@@ -144,6 +144,9 @@ class TestGroup {
   void spend(uint64_t time_us) { working_->clock_us += time_us; }  // Within a member's work().
   MemberId working() const { return working_->id; }                // Likewise.
   void slow_down(MemberId id, uint32_t times) { nodes_.at(id)->slowness = times; }
+  void throttle(MemberId id, uint64_t us_per_byte) {
+    nodes_.at(id)->us_per_byte = us_per_byte;
+  }  // What it is sent.
 
   std::mt19937_64 random;
   std::unique_ptr<MemoryScratch> scratch;  // If set, all members that start overflow to it.
@@ -176,6 +179,8 @@ class TestGroup {
     uint64_t clock_us = 0;
     uint64_t asleep_until_us = 0;
     uint32_t slowness = 1;
+    uint64_t us_per_byte = 0;
+    uint64_t link_free_us = 0;
   };
 
   void later(MemberId to, std::function<void(SearchMember&)> act) {
@@ -194,6 +199,14 @@ class TestGroup {
       std::string damaged = *message;
       damaged[random() % damaged.size()] ^= 16;
       message = std::make_shared<const std::string>(std::move(damaged));
+    }
+    if (const auto found = nodes_.find(to); found != nodes_.end() && found->second->us_per_byte > 0) {
+      Node& node = *found->second;
+      node.link_free_us = std::max(node.link_free_us, now_us) + node.us_per_byte * message->size();
+      events_.emplace(node.link_free_us, std::pair{to, [from, message](SearchMember& member) {
+                                                     member.receive(from, message);
+                                                   }});
+      return;
     }
     for (int copies = mishap() ? 2 : 1; copies > 0; --copies) {
       later(to, [from, message](SearchMember& member) { member.receive(from, message); });

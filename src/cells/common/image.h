@@ -36,6 +36,7 @@ struct Label {
   uint64_t bytes = 0;
   uint64_t searching_us = 0;
   Lap lap;
+  std::vector<Piece> pieces;  // Of its base.
 };
 
 // Some runs of records in a file, or a late parcel.
@@ -68,7 +69,6 @@ struct Image {
   Books books;
   Effort effort;
   std::vector<SavedLeaf> leaves;
-  std::vector<Piece> pieces;  // Of the lap's base.
   std::vector<Block> blocks;
 };
 

@@ -55,6 +55,9 @@ struct Takeover {
   std::vector<MemberId> listed;  // With that term.
 };
 
+// From a leader that is leaving, to the one that is named in its place: no welcome will come.
+struct Resignation {};
+
 struct SurveyOrder {
   uint32_t band = 0;
   uint32_t states = 0;
@@ -95,7 +98,7 @@ struct SaveOrder {
   Wave wave;
   uint64_t cut = 0;
   uint32_t parts = 0;
-  uint64_t kept_cut = 0;  // The best so far.
+  std::vector<uint64_t> kept_cuts;  // The best so far, and one that may yet be better.
 };
 
 // No parcel from before the cut is on its way.
@@ -104,6 +107,7 @@ struct SealOrder {};
 // All images of this cut are synced, so the others go.
 struct KeepOrder {
   uint64_t cut = 0;
+  uint64_t hoped_cut = 0;  // But not these, if any.
 };
 
 struct Bequest {
@@ -139,8 +143,9 @@ struct FileOrder {
   PieceName piece;
 };
 
-using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder, SaveOrder,
-                           SealOrder, KeepOrder, RestoreOrder, RangeOrder, PieceOrder, CopyOrder, FileOrder>;
+using Order =
+    std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder, SaveOrder, SealOrder,
+                 KeepOrder, RestoreOrder, RangeOrder, PieceOrder, CopyOrder, FileOrder, Resignation>;
 
 struct Surveyed {
   uint32_t band = 0;
@@ -178,16 +183,20 @@ struct Report {
   uint64_t ahead = 0;    // The states that wait in the bands that are not due.
   uint64_t answers = 0;  // To the orders to give it cells.
   uint64_t found = 0;    // States, which over all members count none twice,
-  uint64_t unfound = 0;  // once these are taken off.
+  uint64_t unfound = 0;  // once those that it gave to the lost are taken off,
+  uint64_t refound = 0;  // and those that it took from them are added.
+  uint64_t waiting = 0;  // Of those in its cells.
   uint64_t expanded = 0;
   std::vector<uint64_t> expanded_by_band;
-  uint64_t progress = 0;  // The sum of theirs.
+  uint64_t measured = 0;  // It has itself expanded so many of its cells' states,
+  uint64_t progress = 0;  // and this is the sum of theirs.
   uint64_t searching_us = 0;
   uint64_t scouting_us = 0;   // Of that,
   uint64_t expanding_us = 0;  // and likewise.
   double speed = 0;           // Its counted work for each µs, lately, or 0 if it has done too little to tell.
   double pace = 0;            // Likewise, in states.
-  uint64_t image_us = 0;      // That its last image took to write.
+  std::vector<MemberId> crawling_peers;  // As in Links.
+  uint64_t image_us = 0;                 // That its last image took to write.
   uint64_t memory_bytes = 0;
   uint64_t usable_bytes = 0;
   uint64_t sent_states = 0;

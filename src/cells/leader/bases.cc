@@ -34,10 +34,12 @@ void Bases::forget(MemberId member) {
   inventories_.erase(member);
 }
 
-bool Bases::is_whole(const Base& base) const {
+bool Bases::is_whole(const Base& base, std::map<PieceName, Tally> saved) const {
+  for (const auto& [name, holders] : pieces_of(pieces_, base)) {
+    if (!holders.members.empty()) saved[name] = holders.states;
+  }
   Tally held;
-  for (const auto& [name, holders] : pieces_of(pieces_, base))
-    held += holders.members.empty() ? Tally{} : holders.states;
+  for (const auto& [name, states] : saved) held += states;
   return base.line == 0 || held == base.entries;
 }
 

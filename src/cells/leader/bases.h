@@ -22,8 +22,8 @@ class Bases {
   bool has_heard(MemberId member) const { return inventories_.contains(member); }
   // Whether it has a piece that no other has who `counts`.
   bool has_last_copy(const Base& base, MemberId member, const std::function<bool(MemberId)>& counts) const;
-  // Whether the members have all its pieces between them.
-  bool is_whole(const Base& base) const;
+  // Whether the members have all its pieces between them, with those that are in their images.
+  bool is_whole(const Base& base, std::map<PieceName, Tally> saved = {}) const;
   bool lacks_copies(const Base& base) const;
   shard::Progress furthest_line() const { return furthest_line_; }  // Of any that it has heard of.
   Base furthest_whole() const;                                      // Its line is 0 if there is none.

@@ -4,6 +4,9 @@
 // power cut; when the job is set aside; and when so many leave that their images cost less to send than their
 // cells would to search again. Only the last two hold the search. The one before stays until all images of
 // the next are synced.
+//
+// After a power cut, workers may come back minutes apart. So the images of a cut that has more than the
+// search has regained are kept, even while too few have turned up to be of use.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -23,6 +26,7 @@ constexpr uint32_t kMostDoublings = 2;      // Of the gap, while some disk has n
 constexpr double kSavesOfShortRanges = 15;  // So many times as often, since few states are live.
 // A member that comes late sends the group back only for a checkpoint with so many times its states.
 constexpr double kGainOfGoingBack = 1.25;
+constexpr uint64_t kGapsOfHope = 4;  // Times SearchTuning::most_lost_us.
 
 }  // namespace
 
@@ -37,6 +41,7 @@ std::map<uint64_t, Leader::Cut> Leader::cuts_on_offer() const {
       cut.states += label.states + (cut.id == 0 ? label.lap.base.below.count : 0);
       cut.id = label.cut;
       cut.lap = label.lap;
+      for (const Piece& piece : label.pieces) cut.pieces[piece.name] = piece.states;
       cut.searching_us += label.searching_us;
       cut.is_whole = cut.offers.size() == label.parts;
     }
@@ -48,11 +53,39 @@ Leader::Cut Leader::best_cut() const {
   Cut best;
   if (distrusts_images_) return best;
   for (auto& [id, cut] : cuts_on_offer()) {
+    if (!bases_.is_whole(cut.lap.base, cut.pieces)) continue;
     if (std::tuple(cut.lap.base.line, cut.states, cut.searching_us) >
         std::tuple(best.lap.base.line, best.states, best.searching_us))
       best = std::move(cut);
   }
   return best;
+}
+
+// It lacks images, and with them would be worth going back for.
+Leader::Cut Leader::hoped_cut() const {
+  Cut hoped;
+  if (distrusts_images_) return hoped;
+  for (auto& [id, cut] : cuts_on_offer()) {
+    if (cut.is_whole || id == whole_cut_ || id == saving_.cut ||
+        cut.lap.base.line < bases_.furthest_whole().line)
+      continue;
+    const uint64_t below = cut.lap.base.below.count;
+    cut.states = below + (cut.states - below) * cut.offers.begin()->second.second.parts / cut.offers.size();
+    if (cut.states > hoped.states) hoped = std::move(cut);
+  }
+  return static_cast<double>(hoped.states) > kGainOfGoingBack * static_cast<double>(states()) ? hoped : Cut();
+}
+
+uint64_t Leader::note_hope() {
+  const uint64_t hoped = hoped_cut().id;
+  if (hoped != 0 && std::exchange(hoped_cut_, hoped) != hoped) hoped_us_ = now_us_;
+  return hoped;
+}
+
+// A leaver that is released loses its images. But it cannot be kept for ever.
+bool Leader::is_hoped_for(const Hand& hand) const {
+  return now_us_ - hoped_us_ < kGapsOfHope * setup_.config.tuning.most_lost_us &&
+         std::ranges::count(hand.labels, hoped_cut_, &Label::cut) > 0 && hoped_cut().id == hoped_cut_;
 }
 
 void Leader::take_labels(Hand& hand, std::vector<Label> labels) {
@@ -68,9 +101,10 @@ bool Leader::restore() {
   Cut cut = best_cut();
   if (cut.lap.base.line < bases_.furthest_whole().line) cut = {};
   const bool is_due = later_cut_ != 0 && later_cut_ != cut.id;
+  const uint64_t hoped = note_hope();
   const bool must_wait = std::ranges::any_of(hands_, [&](const auto& entry) {
     return !entry.second.has_answered() &&
-           (is_due || (!cut.is_whole && (entry.second.is_leaving || cut.id != 0)));
+           (is_due || (!cut.is_whole && (entry.second.is_leaving || cut.id != 0 || hoped != 0)));
   });
   if (must_wait || !hands_.at(setup_.config.self).has_answered()) return true;
   later_cut_ = 0;
@@ -105,6 +139,7 @@ bool Leader::restore() {
     if (hand.is_restoring) send(member, letter, true);
   }
   course_ = Course::kRestoring;
+  if (cut.is_whole) whole_cut_ = cut.id;
   enter_lap(cut.lap);
   saving_.restored_states = cut.states;
   note_ = fmt::format("takes up a checkpoint of its cells, with {} states in {} images", cut.states,
@@ -151,6 +186,7 @@ bool Leader::is_handing_over_cheaper() const {
   for (const auto& [member, hand] : hands_) {
     most_bytes = std::max(most_bytes, static_cast<double>(hand.report.memory_bytes));
     if (!hand.is_leaving || !hand.has_started()) continue;
+    if (has_poor_link(member)) return false;
     ++leavers;
     states += static_cast<double>(hand.report.expanded);
     bytes += static_cast<double>(hand.report.memory_bytes);
@@ -193,7 +229,7 @@ void Leader::make_cut() {
   const auto parts =
       std::ranges::count_if(hands_, [](const auto& entry) { return entry.second.has_started(); });
   const std::string letter =
-      letter_of(SaveOrder{wave_, saving_.cut, static_cast<uint32_t>(parts), best_cut().id});
+      letter_of(SaveOrder{wave_, saving_.cut, static_cast<uint32_t>(parts), {best_cut().id, hoped_cut().id}});
   distrusts_images_ = false;
   for (auto& [member, hand] : hands_) {
     hand.is_saving = hand.has_started();
@@ -231,9 +267,10 @@ void Leader::settle_cut() {
   });
   saving_.refusals = is_refused ? std::min(saving_.refusals + 1, kMostDoublings) : 0;
   if (!cut.is_whole) return;
+  whole_cut_ = cut.id;
   saving_.searching_us = cut.searching_us;
   note_ = fmt::format("has a checkpoint of {} states in cells", cut.states);
-  const std::string letter = letter_of(KeepOrder{saving_.cut});
+  const std::string letter = letter_of(KeepOrder{saving_.cut, hoped_cut().id});
   for (const auto& [member, hand] : hands_) {
     if (!hand.labels.empty()) send(member, letter, false);
   }
@@ -241,6 +278,7 @@ void Leader::settle_cut() {
 
 // True if the search must stand still.
 bool Leader::tend_checkpoints() {
+  if (saving_.has_late_offer) note_hope();
   if (const Cut best = std::exchange(saving_.has_late_offer, false) ? best_cut() : Cut();
       static_cast<double>(best.states) >
       kGainOfGoingBack * static_cast<double>(std::max(states(), saving_.restored_states))) {

@@ -14,7 +14,37 @@ constexpr uint64_t kBenchTime = 12;
 constexpr uint64_t kCallsPerSuspicion = 5;
 constexpr uint32_t kMostDoubledPatience = 16;
 
+constexpr size_t kMembersPerPoorLink = 3;
+
 }  // namespace
+
+// A link that crawls has two ends, so the blame goes to whoever is at the end of the most, and of two at
+// least. If that would be many, it is the network's. Such a member is always short of work, and its own speed
+// is normal.
+void Leader::find_poor_links() {
+  std::erase_if(poorly_linked_, [&](const auto& entry) { return entry.second <= now_us_; });
+  std::map<MemberId, std::set<MemberId>> ends;
+  for (const auto& [member, hand] : hands_) {
+    for (const MemberId peer : hand.report.crawling_peers) {
+      if (!hands_.contains(peer)) continue;
+      ends[member].insert(peer);
+      ends[peer].insert(member);
+    }
+  }
+  std::vector<MemberId> blamed;
+  while (!ends.empty()) {
+    const auto worst =
+        std::ranges::max_element(ends, {}, [](const auto& entry) { return entry.second.size(); });
+    if (worst->second.size() < 2) break;
+    for (const MemberId peer : worst->second) ends.at(peer).erase(worst->first);
+    blamed.push_back(ends.extract(worst).key());
+  }
+  if (kMembersPerPoorLink * blamed.size() > hands_.size()) return;
+  for (const MemberId member : blamed)
+    poorly_linked_[member] = now_us_ + kBenchTime * setup_.config.tuning.suspect_after_us;
+}
+
+bool Leader::has_poor_link(MemberId member) const { return poorly_linked_.contains(member); }
 
 bool Leader::is_benched(MemberId member) const {
   const auto found = benched_.find(member);

@@ -80,7 +80,6 @@ bool Leader::keep_base() {
   }
   if (!bases_.is_whole(lap_->base)) {
     ++recoveries_;
-    distrusts_images_ = saving_.restored_states > 0;
     start_afresh("a piece of its base is lost");
     return false;
   }

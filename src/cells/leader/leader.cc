@@ -83,7 +83,8 @@ uint64_t Leader::news_gap_us() const {
 }
 
 bool Leader::is_spared(MemberId member) const {
-  return small_.contains(member) || (member == setup_.config.self && hands_.size() >= kMembersOfAFreeLeader);
+  return small_.contains(member) || has_poor_link(member) ||
+         (member == setup_.config.self && hands_.size() >= kMembersOfAFreeLeader);
 }
 
 void Leader::spare_some(std::vector<MemberId>& members) const {
@@ -448,6 +449,7 @@ void Leader::act() {
   sweep();
   if (ranges_) deal_ranges();
   if (!is_quiet()) return balance();
+  if (has_ranges_to_deal()) return;  // All are leaving, so the line cannot move until another has started.
   call_audit(least_band(), least_band() == horizon_);
   course_ = Course::kAuditing;
 }

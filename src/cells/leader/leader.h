@@ -95,7 +95,10 @@ class Leader {
   struct Totals {
     uint64_t found = 0;
     uint64_t expanded = 0;
+    uint64_t waiting = 0;
+    uint64_t measured = 0;
     uint64_t progress = 0;
+    size_t lost = 0;  // Members, whose figures have gone from these.
     uint64_t searching_us = 0;
     uint64_t scouting_us = 0;
     uint64_t expanding_us = 0;
@@ -116,6 +119,7 @@ class Leader {
     uint64_t id = 0;
     std::map<MemberId, std::pair<MemberId, Label>> offers;  // By author, with the holder.
     Lap lap;
+    std::map<PieceName, Tally> pieces;
     uint64_t states = 0;
     uint64_t searching_us = 0;
     bool is_whole = false;
@@ -185,6 +189,9 @@ class Leader {
 
   std::map<uint64_t, Cut> cuts_on_offer() const;
   Cut best_cut() const;
+  Cut hoped_cut() const;
+  uint64_t note_hope();  // Gives the id of that.
+  bool is_hoped_for(const Hand& hand) const;
   void take_labels(Hand& hand, std::vector<Label> labels);
   bool restore();
   void end_restoring();
@@ -204,6 +211,8 @@ class Leader {
   uint32_t level() const;  // As in MemberStatus.
   void add_up();
   void forecast(uint64_t now_us);
+  std::optional<StateRange> expected_states() const;
+  bool proves_long() const;
   void note_waiting();
   // The entries of a base have been found, even before they are filed.
   uint64_t states() const {
@@ -217,6 +226,8 @@ class Leader {
   std::optional<std::vector<PieceName>> spares_of(MemberId member) const;  // As in Hello.
 
   // These are in laggards.cc.
+  void find_poor_links();
+  bool has_poor_link(MemberId member) const;
   bool is_benched(MemberId member) const;
   void leave_out_laggards();
 
@@ -253,6 +264,9 @@ class Leader {
   uint32_t most_members_ = 0;
   bool distrusts_images_ = false;             // Since a failed check.
   uint64_t later_cut_ = 0;                    // For which it has started afresh.
+  uint64_t whole_cut_ = 0;                    // The last that it has known to be.
+  uint64_t hoped_cut_ = 0;                    // Likewise,
+  uint64_t hoped_us_ = 0;                     // and since when.
   bool is_tight_ = false;                     // A member has run out of room.
   uint64_t earlier_states_ = 0;               // That the last epoch had found.
   shard::Progress furthest_line_ = 0;         // Of a base that may still be whole.
@@ -260,6 +274,7 @@ class Leader {
   Shortage shortage_;
   std::set<MemberId> small_;
   std::map<MemberId, uint64_t> slow_since_;
+  std::map<MemberId, uint64_t> poorly_linked_;  // And until when.
   std::set<MemberId> silent_;                   // It has left these out, and not heard from them since.
   std::map<MemberId, uint64_t> benched_;        // Slow ones, and until when.
   std::map<MemberId, uint64_t> unanswered_us_;  // How long each has ignored its greetings.
@@ -315,6 +330,7 @@ class Leader {
   double states_per_second_ = 0;
   double progress_ = 0;  // The mean of the states that were expanded lately.
   double ahead_us_ = 0;
+  bool is_long_ = false;
   uint32_t useful_members_ = 1;
 };
 

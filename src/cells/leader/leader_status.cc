@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "cells/leader/leader.h"
+#include "search/plan/forecast.h"
 
 namespace ringcheck::cells {
 namespace {
@@ -23,6 +24,9 @@ constexpr size_t kLeastSpeeds = 3;
 constexpr double kStragglersSpeed =
     0.25;                           // Of the median, for as long as a silent peer takes to be suspected.
 constexpr double kRoomShare = 0.6;  // Of a member's memory and disk, since members fill unevenly.
+constexpr uint64_t kLeastForecastLine = 4;
+constexpr double kMostWidthOverMean = 1.5;
+constexpr double kForecastMargin = 1.25;
 constexpr size_t kLeastWatchedMembers = 16;
 constexpr uint64_t kWaitingPerSearching = 4;
 
@@ -73,17 +77,20 @@ void Leader::find_stragglers() {
 }
 
 bool Leader::is_straggler(MemberId member) const {
+  if (has_poor_link(member)) return true;
   const auto found = slow_since_.find(member);
   return found != slow_since_.end() && acted_us_ - found->second >= setup_.config.tuning.suspect_after_us;
 }
 
 void Leader::add_up() {
-  totals_ = {};
+  totals_ = {.lost = lost_.size()};
   uint64_t unfound = 0;
   for (const auto& [member, hand] : hands_) {
-    totals_.found += hand.report.found;
+    totals_.found += hand.report.found + hand.report.refound;
     unfound += hand.report.unfound;
     totals_.expanded += hand.report.expanded;
+    totals_.waiting += hand.report.waiting;
+    totals_.measured += hand.report.measured;
     totals_.progress += hand.report.progress;
     totals_.searching_us += hand.report.searching_us;
     totals_.scouting_us += hand.report.scouting_us;
@@ -100,6 +107,8 @@ void Leader::add_up() {
     totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.fill > kShortFill;
   }
   find_stragglers();
+  find_poor_links();
+  is_long_ = is_long_ || proves_long();
   most_memory_bytes_ = std::max(most_memory_bytes_, totals_.memory_bytes);
   totals_.found -= std::min(totals_.found, unfound);
   if (now_us_ - measured_us_ >= 2 * pace_.report_us && totals_.expanded != measured_.expanded)
@@ -109,9 +118,11 @@ void Leader::add_up() {
 void Leader::forecast(uint64_t now_us) {
   const Totals before = std::exchange(measured_, totals_);
   const uint64_t passed_us = now_us - std::exchange(measured_us_, now_us);
-  if (totals_.expanded <= before.expanded || totals_.progress < before.progress) return;
-  const auto states = static_cast<double>(totals_.expanded - before.expanded);
-  const double share = before.expanded == 0 ? 1 : std::min(1.0, static_cast<double>(passed_us) / kLatelyUs);
+  if (totals_.measured <= before.measured || totals_.progress < before.progress ||
+      totals_.lost != before.lost)
+    return;
+  const auto states = static_cast<double>(totals_.measured - before.measured);
+  const double share = before.measured == 0 ? 1 : std::min(1.0, static_cast<double>(passed_us) / kLatelyUs);
   states_per_second_ += share * (1e6 * states / static_cast<double>(passed_us) - states_per_second_);
   progress_ = static_cast<double>(totals_.progress - before.progress) / states;
   const auto worked_us = static_cast<double>(hints_.worked_us + totals_.searching_us);
@@ -132,6 +143,30 @@ void Leader::forecast(uint64_t now_us) {
                               ranges_ ? (last - progress_) / kValuesOfAMember : 0);
   useful_members_ =
       std::max(useful_members_, static_cast<uint32_t>(std::min({ahead_us_ / kUsefulUs, fed, 1e6})));
+}
+
+// As by levels.
+bool Leader::proves_long() const {
+  const auto limit_us = static_cast<double>(setup_.config.tuning.most_lost_us * assignment_.members.size());
+  const auto done_us = static_cast<double>(hints_.worked_us + totals_.searching_us);
+  return done_us >= 2 * limit_us || (done_us >= limit_us / 3 && done_us + ahead_us_ >= 4 * limit_us);
+}
+
+// From the values that have passed an audit. While a ring fills, each has far more states than those before,
+// and nothing tells where that will end. The last ones have fewer, as fewer runs have messages left.
+std::optional<StateRange> Leader::expected_states() const {
+  const uint64_t line = lap_ ? lap_->bands.start_of(line_) : 0;
+  const uint64_t last = setup_.config.final_progress;
+  if (line < kLeastForecastLine || line >= last || course_ == Course::kEnded) return std::nullopt;
+  const auto below = static_cast<double>(lap_->base.below.count + below_line_);
+  const double mean = below / static_cast<double>(line);
+  const double width = hints_.value_states;
+  if (width == 0 || width > kMostWidthOverMean * mean) return std::nullopt;
+  const auto left = static_cast<double>(last + 1 - line);
+  const double share_left = left / static_cast<double>(last + 1);
+  const auto found = static_cast<double>(states());
+  const double most = std::max(found, below + kForecastMargin * left * std::max(width, 2 * width - mean));
+  return search::rounded_range(std::max(found, below + left * width * share_left * share_left / 2), most);
 }
 
 // One member can hold up a thousand, so the log says which, and what it has to do.
@@ -189,7 +224,8 @@ bool Leader::is_released(MemberId leaver) const {
   const auto hand = hands_.find(leaver);
   return is_in_epoch() && course_ >= Course::kSearching && hand != hands_.end() &&
          hand->second.has_answered() && !hand->second.has_started() && !has_last_copy(leaver) &&
-         !saving_.has_late_offer && !(saving_.is_owed && !hand->second.labels.empty());
+         !saving_.has_late_offer && !(saving_.is_owed && !hand->second.labels.empty()) &&
+         !is_hoped_for(hand->second);
 }
 
 // Where values are shared, the line can lag far behind most of the work.
@@ -209,7 +245,10 @@ void Leader::describe(MemberStatus& status) const {
   status.states = course_ < Course::kSearching
                       ? std::max({states(), earlier_states_, saving_.restored_states})
                       : states();
-  status.width = totals_.found - std::min(totals_.found, totals_.expanded);
+  if (course_ == Course::kEnded) status.states = std::max(status.states, outcome_.states);
+  status.width = totals_.waiting;
+  status.expected_states = expected_states();
+  status.is_long = is_long_;
   status.states_per_second = states_per_second_;
   status.ahead_s = ahead_us_ / 1e6;
   if (totals_.expanded > 0)

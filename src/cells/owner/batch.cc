@@ -47,6 +47,7 @@ void Batch::step() {
   const Sums found = cell_ != nullptr ? holdings_.look_up(*cell_, part_) : Sums();
   if (steps_.is_midway()) return;
   sums_ += found;
+  measured_ += found.total().count;
   progress_ += found.total().count * value_;
   part_ = {};
 }

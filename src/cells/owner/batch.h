@@ -34,7 +34,8 @@ class Batch {
 
   bool is_open() const { return !rest_.empty() || !part_.empty(); }
   size_t size() const { return size_; }
-  uint64_t progress() const { return progress_; }  // The sum over all own states that it has ever expanded.
+  uint64_t measured() const { return measured_; }  // These two are as in Report.
+  uint64_t progress() const { return progress_; }
 
  private:
   std::span<uint64_t> room_for(size_t states);
@@ -54,6 +55,7 @@ class Batch {
   std::span<uint64_t> part_;   // In hand,
   shard::Progress value_ = 0;  // and the progress of all its states.
   Sums sums_;                  // Of the own states so far, or of all debts as they were read.
+  uint64_t measured_ = 0;
   uint64_t progress_ = 0;
 };
 

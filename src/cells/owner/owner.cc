@@ -19,6 +19,7 @@ constexpr double kRecentStates = 100'000;
 constexpr uint64_t kSlicesOfFiling = 4;  // Arrivals come first, but cannot keep it from all else.
 // While it is busy, a link waits so many times SearchTuning::probe_after_us for its peer's own next message.
 constexpr uint64_t kBusyIntervals = 25;
+constexpr uint64_t kSlicesPerSuspicion = 5;
 
 }  // namespace
 
@@ -263,7 +264,7 @@ bool Owner::obey(const SaveOrder& order) {
     search::add_coverage(steps_.coverage(), effort_.coverage);
     const Label label{order.cut, order.parts, setup_.config.self, 0, 0, next_.searching_us, lap_};
     space_.trim();
-    saver_.begin({label, books_, effort_}, order.kept_cut);
+    saver_.begin({label, books_, effort_}, order.kept_cuts);
     open_cut_ = order.cut;
     cut_us_ = now_us_;
   }
@@ -282,7 +283,7 @@ bool Owner::obey(const SealOrder& /*order*/) {
 }
 
 bool Owner::obey(const KeepOrder& order) {
-  shelf_.keep_only({order.cut});
+  shelf_.keep_only({order.cut, order.hoped_cut});
   tell_labels();
   return true;
 }
@@ -462,8 +463,12 @@ bool Owner::search() {
   // Speeds fade with time, or a member that has begun to crawl would long seem fast.
   const auto own_us = static_cast<double>(now_us_ - begun_us);
   const double left = 1 / (1 + own_us / static_cast<double>(pace_.report_us));
-  speed_ = {speed_.us * left + own_us, speed_.work * left + static_cast<double>(steps_.work - work_before),
-            speed_.states * left + states};
+  // One such slice is a pause, and only several show a speed.
+  const bool is_overlong = now_us_ - begun_us > setup_.config.tuning.suspect_after_us / kSlicesPerSuspicion;
+  if (std::exchange(was_overlong_, is_overlong) || !is_overlong) {
+    speed_ = {speed_.us * left + own_us, speed_.work * left + static_cast<double>(steps_.work - work_before),
+              speed_.states * left + states};
+  }
   next_.searching_us += took_us;
   is_busy_ = has_work();
   worked_us_ = now_us_;
@@ -527,6 +532,7 @@ void Owner::report() {
   report.moves = pack(std::exchange(untold_, {}));
   report.speed = speed_.us >= static_cast<double>(pace_.rich_us) ? speed_.work / speed_.us : 0;
   report.pace = report.speed > 0 ? speed_.states / speed_.us : 0;
+  report.crawling_peers = links_.crawling_peers();
   report.is_idle = is_idle();
   report.least_band = has_debts() ? 0 : holdings_.least_band();
   report.has_debts = has_debts();
@@ -546,6 +552,8 @@ void Owner::report() {
   report.ahead = holdings_.backlog_ahead();
   report.found = books_.inserted.total().count;
   report.expanded = effort_.expanded;
+  report.waiting = report.ahead + holdings_.backlog();
+  report.measured = batch_.measured();
   report.progress = batch_.progress();
   report.memory_bytes = memory_bytes() + disk_bytes();
   post_.describe(report);

@@ -54,6 +54,7 @@ class Owner {
   // These are false if the order needs more time.
   bool obey(const Hello& hello);
   bool obey(const Takeover& takeover);
+  static bool obey(const Resignation& /*resignation*/) { return true; }
   bool obey(const SurveyOrder& order);
   bool obey(const News& news);
   bool obey(const GiftOrder& order);
@@ -149,6 +150,7 @@ class Owner {
   uint64_t worked_us_ = 0;    // When it last searched,
   bool is_busy_ = false;      // and whether it could then have gone on.
   Speed speed_;
+  bool was_overlong_ = false;  // Its last slice.
 
   Report next_;  // Some parts are filled in as they happen.
   std::vector<Move> untold_;

@@ -115,6 +115,7 @@ void Post::describe(Report& report) const {
     report.gifts_in_transit += peer.is_lost ? 0 : peer.gifts_in_transit;
     report.late_in_transit += peer.is_lost ? 0 : peer.late_in_transit;
     report.unfound += peer.is_lost ? peer.account.out.cells.total().count : 0;
+    report.refound += peer.is_lost ? peer.account.in.cells.total().count : 0;
     report.sent_states += peer.account.out.successors.total().count;
     report.moved_states += peer.account.out.cells.total().count;
   }

@@ -77,7 +77,8 @@ void Restorer::take_head(const Image& image) {
     if (heir == kGone) post_.lose(post_.peer(heir));
   }
   holdings_.begin(image.label.lap.bands);
-  for (const Piece& piece : image.pieces) pieces_[piece.name.maker] = std::make_unique<Pile>(vault_.store);
+  for (const Piece& piece : image.label.pieces)
+    pieces_[piece.name.maker] = std::make_unique<Pile>(vault_.store);
   holdings_.inherit(image.leaves);
   effort.expanded += image.effort.expanded;
   search::add_coverage(image.effort.coverage, effort.coverage);
@@ -85,7 +86,7 @@ void Restorer::take_head(const Image& image) {
 }
 
 void Restorer::take_pieces(const Image& image) {
-  for (const auto& [name, states] : image.pieces) {
+  for (const auto& [name, states] : image.label.pieces) {
     vault_.bases.try_emplace(name.base, image.label.lap.base);
     vault_.pieces.try_emplace(name, states, std::move(pieces_.at(name.maker)));
   }

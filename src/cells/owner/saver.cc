@@ -14,13 +14,19 @@ constexpr uint64_t kLikelyCompression = 2;
 
 }  // namespace
 
-void Saver::begin(Image image, uint64_t kept_cut) {
+void Saver::begin(Image image, std::span<const uint64_t> kept_cuts) {
   image_ = std::move(image);
-  kept_cut_ = kept_cut;
-  shelf_.keep_only({kept_cut, base_cut_});
+  kept_cuts_ = {kept_cuts.begin(), kept_cuts.end()};
+  drop_other_images();
   if (!shelf_.has(base_cut_)) base_.clear();
   list_sources();
   if (!holdings_.has_all_logs() || !post_.keeps() || !plan_room()) end(false);
+}
+
+void Saver::drop_other_images() {
+  std::set<uint64_t> cuts = kept_cuts_;
+  cuts.insert(base_cut_);
+  shelf_.keep_only(cuts);
 }
 
 void Saver::list_sources() {
@@ -47,7 +53,7 @@ void Saver::list_sources() {
   }
   for (auto& [name, held] : vault_.pieces) {
     if (name.base != image_->label.lap.base.id) continue;
-    image_->pieces.push_back({name, held.states});
+    image_->label.pieces.push_back({name, held.states});
     sources_.push_back({Block::kPiece, name.maker, held.pile.get()});
   }
 }
@@ -134,7 +140,7 @@ void Saver::end(bool is_whole) {
     base_cut_ = image_.value().label.cut;
     base_ = std::move(saved_);
   }
-  shelf_.keep_only({kept_cut_, base_cut_});
+  drop_other_images();
   saved_.clear();
   sources_.clear();
   image_.reset();

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,9 +22,9 @@ class Saver {
   Saver(Shelf& shelf, Holdings& holdings, Post& post, Vault& vault)
       : shelf_(shelf), holdings_(holdings), post_(post), vault_(vault) {}
 
-  // Takes the label, books and effort. Of the earlier images, only that of `kept_cut` will stay. While it
+  // Takes the label, books and effort. Of the earlier images, only those of `kept_cuts` will stay. While it
   // is busy, no state may be filed or expanded.
-  void begin(Image image, uint64_t kept_cut);
+  void begin(Image image, std::span<const uint64_t> kept_cuts);
   bool is_busy() const { return !sources_.empty(); }
   void step();  // Writes about a block.
 
@@ -46,6 +48,7 @@ class Saver {
     Cell* cell = nullptr;
   };
 
+  void drop_other_images();
   void list_sources();
   bool plan_room();
   bool write_waiting(Cell& cell);
@@ -60,7 +63,7 @@ class Saver {
   uint64_t base_cut_ = 0;           // Of the last image that it wrote,
   std::map<uint64_t, Saved> base_;  // and its piles, by Pile::serial().
   std::optional<Image> image_;      // In hand.
-  uint64_t kept_cut_ = 0;
+  std::set<uint64_t> kept_cuts_;
   bool compresses_ = false;  // That takes a twentieth of the search's time, so only if the disk is short.
   std::map<uint64_t, Saved> saved_;
   std::vector<Source> sources_;  // The last is next.

@@ -129,8 +129,12 @@ class MappedCode final : public NativeModule {
     const auto copier = std::bit_cast<uintptr_t>(&std::memcpy);
     std::ranges::copy(code.bytes, bytes_);
     std::memcpy(bytes_, &copier, sizeof copier);
-    ensure(mprotect(bytes_, size_, PROT_READ | PROT_EXEC) == 0,
-           "this process may run the code that it makes");
+    if (mprotect(bytes_, size_, PROT_READ | PROT_EXEC) == 0) return;
+    munmap(bytes_, size_);
+    throw std::runtime_error(
+        "this process may not make memory executable, as under MemoryDenyWriteExecute or SELinux, so it "
+        "cannot "
+        "run the code that it compiles");
   }
   ~MappedCode() override { munmap(bytes_, size_); }
 
@@ -163,6 +167,8 @@ std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& 
     ir::refuse_as_too_long();  // Before any search, since a large one needs it.
   return is_for_llvm(effort) ? compile_with_llvm(module) : wire::encode(compile_quickly(module));
 }
+
+void test_loading() { const MappedCode code(QuickCode{.bytes = std::string(sizeof(uintptr_t), 0)}); }
 
 std::unique_ptr<const NativeModule> load_object(CodeEffort effort, std::string_view object) {
   if (is_for_llvm(effort)) return std::make_unique<LlvmCode>(object);

@@ -28,6 +28,9 @@ inline constexpr size_t kMostInstructions = 20'000'000;
 std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write,
                         size_t most_instructions = kMostInstructions);
 
+// Throws std::runtime_error, as load_object() would, if this process may not run code that it has made.
+void test_loading();
+
 // The object must have been made with that effort.
 std::unique_ptr<const NativeModule> load_object(CodeEffort effort, std::string_view object);
 

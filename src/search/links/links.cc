@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kFragmentsPerWindow = 8;
 constexpr size_t kMaxPayloadBytes = size_t{2} << 30;
 constexpr size_t kWindowFrames = 1024;
+constexpr uint64_t kLeastWindowsPerSuspicion = 5;  // A slower link crawls.
 
 std::string_view payload_of(const Message& frame) {
   return std::string_view(*frame).substr(sizeof(FrameHeader));
@@ -50,6 +51,7 @@ void PeerLane::transmit() {
       continue;
     }
     unconsumed_bytes_ += cost_of(frame);
+    travelling_bytes_ += cost_of(frame);
     unconsumed_.push_back(frame);
     links_.network_.send(peer_, std::move(frame));
   }
@@ -73,6 +75,7 @@ void PeerLane::signal(FrameKind kind, uint64_t sequence) {
 }
 
 void PeerLane::accept(const FrameHeader& header, Message frame) {
+  take_receipt(std::max(header.received, header.consumed));
   take_credit(header.consumed);
   if (header.kind == FrameKind::kData || header.kind == FrameKind::kFragment) {
     accept_data(header.sequence, std::move(frame));
@@ -89,6 +92,21 @@ void PeerLane::accept(const FrameHeader& header, Message frame) {
     }
   }
   transmit();
+}
+
+// A peer that is only slow to use its frames has all of them whenever it answers. And a single gap, however
+// long, counts for too little.
+void PeerLane::take_receipt(uint64_t received) {
+  const size_t before = travelling_bytes_;
+  for (; arrived_ < std::min(received, sent_) && !unconsumed_.empty(); ++arrived_)
+    travelling_bytes_ -= cost_of(unconsumed_[arrived_ - (sent_ - unconsumed_.size())]);
+  if (travelling_bytes_ == before) return;
+  const uint64_t suspicion_us = links_.tuning_.suspect_after_us;
+  const uint64_t took_us = std::min(std::exchange(travelled_us_, 0), suspicion_us / 2);
+  uint64_t allowed_us =
+      (before - travelling_bytes_) * suspicion_us / kLeastWindowsPerSuspicion / window_bytes();
+  (travelling_bytes_ >= window_bytes() / 4 ? lag_us_ : allowed_us) += took_us;
+  lag_us_ = std::min(lag_us_ - std::min(lag_us_, allowed_us), 2 * suspicion_us);
 }
 
 void PeerLane::take_credit(uint64_t consumed) {
@@ -163,6 +181,11 @@ void PeerLane::tick(uint64_t now_us) {
   const uint64_t interval_us = links_.tuning_.probe_after_us;
   const uint64_t passed_us = ticked_us_ == 0 ? 0 : std::min(now_us - ticked_us_, 2 * interval_us);
   ticked_us_ = now_us;
+  if (travelling_bytes_ > 0) {
+    travelled_us_ += passed_us;
+  } else {
+    lag_us_ -= std::min(lag_us_, passed_us);
+  }
   const bool waiting = !unconsumed_.empty() || (awaited_ && inbox_.empty());
   if (moved_ || !waiting || peer_ == links_.framer_.self) {
     moved_ = probing_ = false;
@@ -237,6 +260,14 @@ void Links::tick(uint64_t now_us) {
       link.tick(now_us);
     }
   }
+}
+
+std::vector<MemberId> Links::crawling_peers() const {
+  std::vector<MemberId> peers;
+  for (const auto& [peer, link] : lanes_[static_cast<size_t>(Lane::kLevels)]) {
+    if (link.lag_us_ >= tuning_.suspect_after_us) peers.push_back(peer);
+  }
+  return peers;
 }
 
 void Links::add_suspects(std::vector<MemberId>& suspects) const {

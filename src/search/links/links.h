@@ -53,6 +53,7 @@ class PeerLane {
   size_t cost_of(const Message& frame) const;
   void accept(const FrameHeader& header, Message frame);
   void accept_data(uint64_t sequence, Message frame);
+  void take_receipt(uint64_t received);
   void take_credit(uint64_t consumed);
   void consume_frame();
   void transmit();
@@ -69,6 +70,10 @@ class PeerLane {
   std::deque<Message> unconsumed_;
   size_t unconsumed_bytes_ = 0;
   uint64_t sent_ = 0;
+  uint64_t arrived_ = 0;         // As far as the peer has told.
+  size_t travelling_bytes_ = 0;  // Of the others.
+  uint64_t travelled_us_ = 0;    // Since it last told of any.
+  uint64_t lag_us_ = 0;          // How far their arrivals have lately fallen behind the least speed.
 
   std::map<uint64_t, Message> early_;  // Frames that overtook another.
   std::deque<Message> inbox_;
@@ -114,6 +119,9 @@ class Links {
   }
   void tick(uint64_t now_us);
   void add_suspects(std::vector<MemberId>& suspects) const;
+  // Those to which frames have kept arriving, but far too slowly. One that is busy or paused is not among
+  // them.
+  std::vector<MemberId> crawling_peers() const;
   // A peer that is waited for has gone on to a newer epoch, and will do no more in this one.
   bool deserted() const { return deserted_; }
 
