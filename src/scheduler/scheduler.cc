@@ -43,8 +43,8 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     JobEntry& job = state_.jobs.at(saved.spec.id);
     // Another build searches other states, so the job starts again, with all of its time.
     if (note.identity != identity) {
+      if (!note.identity.empty()) note.spent_ms = 0;  // Or else its stage was too large to save.
       note = lasting_part(std::move(note));
-      note.spent_ms = 0;
     }
     job.note = std::move(note);
     job.note.identity = identity;
