@@ -6,7 +6,7 @@ import shutil
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
-from test_damage import database
+from test_damage import database, log_of
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
@@ -457,6 +457,40 @@ def test_so_is_one_that_has_lost_the_ids_of_the_members(start_cluster):
     cluster.kill(*COORDINATORS)
     cluster.up()
     assert_everyone_has(cluster, job)
+
+
+def test_a_rebuild_keeps_the_jobs_of_a_sound_disk_behind_a_stop_of_all_three(start_cluster, tmp_path):
+    """The damaged disk has kept its mark, and nothing since before that stop."""
+    cluster = start_cluster(0)
+    late = LateJobs(cluster, tmp_path, (0, 2))
+    for number in range(2):
+        late.submit(f"text {number}", *COORDINATORS)
+    cluster.stop(0)
+    cluster.await_ready(1, 2)
+    save_job(cluster, 1, 2)
+    cluster.kill(1, 2)
+    put_in(cluster, 1)
+    shutil.copy(tmp_path / "2/etcd/member/snap/db", database(cluster, 2))
+    lose_the_log(folder(cluster, 2) / "etcd")
+    late.assert_a_restore_keeps_them()
+
+
+def test_a_long_gap_is_given_up_at_once(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    job = save_in_the_database(cluster, 1)
+    back_up_all(cluster, tmp_path)
+    for number in range(70):
+        cluster.call(1, "/revoke", {"user": f"user-{number}"})
+    keep_only_disk_1(cluster)
+    shutil.copy(tmp_path / "1/etcd/member/snap/db", database(cluster, 1))
+    lose_the_log(folder(cluster, 1) / "etcd")
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+    said = "".join(log_of(cluster, index) for index in COORDINATORS)
+    stretches = re.findall(r"no disk has a sound copy of log/(\d+) to log/(\d+)", said)
+    assert max(int(last) - int(first) for first, last in stretches) >= 69
 
 
 def keep_only_disk_1(cluster):

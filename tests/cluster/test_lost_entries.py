@@ -5,7 +5,7 @@ import signal
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_damage import damage_etcds_log, damage_value, database, flip, log_of
-from test_gate import renew_token, save_job
+from test_gate import overwrite, renew_token, save_job
 from test_operator import await_restore, folder, put_in, start
 
 
@@ -115,6 +115,24 @@ def test_a_backup_in_which_a_key_is_damaged_is_restored_whole(cluster, has_mark,
     start(cluster, *COORDINATORS)
     await_restore(cluster)
     assert_serves(cluster, 1, 2, 3, 4, 5, 6)
+
+
+def test_an_entry_whose_damaged_key_lies_ahead_does_not_keep_that_place(cluster):
+    cluster.down()
+    data = folder(cluster, 1) / "etcd"
+    (log,) = data.glob("member/wal/*.wal")
+    overwrite(log, 0, bytes(64))  # Or the others would be refilled from that.
+    content = database(cluster, 1).read_bytes()
+    flip(database(cluster, 1), [found.end() - 2 for found in re.finditer(key_of(5), content)], 0)
+    for index in 0, 2:
+        put_in(cluster, index)
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_restore(cluster)
+    assert_serves(cluster, 1, 2, 3, 4, 5)
+    for _ in range(8):  # Past entry 15.
+        save_job(cluster, *COORDINATORS)
+    assert "was lost" not in str(cluster.call(1, "/cluster")["troubles"])
 
 
 def test_a_job_whose_result_is_lost_runs_again_and_one_that_reused_it_stands(start_cluster):

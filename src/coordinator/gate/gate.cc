@@ -41,10 +41,8 @@ std::optional<GateOrder> GateRound::order() const {
   order.went_back = order.kind >= kStartFirst && went_back(order.member);
   order.gives_up = order.kind >= kStartFirst && std::ranges::count(sole_holders_, order.member) > 0;
   if (order.stamp && plan_.back().kind == kStartWarm) order.wanted = wanted_by(plan_.back().member);
-  for (const GateReport& one : members_) {
-    order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
-    order.restored_ms = std::max(order.restored_ms, one.disk.restored_ms);
-  }
+  order.cold_ms = std::max(order.cold_ms, last_cold_ms());
+  order.restored_ms = std::max(order.restored_ms, last_restore_ms());
   for (const GateReport& one : members_) {
     if (one.disk.restored_ms == order.restored_ms)
       order.asked_ms = std::max(order.asked_ms, one.standing.asked_ms);
@@ -148,6 +146,10 @@ bool GateRound::may_go_on(int member) const {
 
 int64_t GateRound::last_restore_ms() const {
   return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
+}
+
+int64_t GateRound::last_cold_ms() const {
+  return std::max({members_[0].standing.cold_ms, members_[1].standing.cold_ms, members_[2].standing.cold_ms});
 }
 
 bool GateRound::is_outlived() const {
@@ -363,7 +365,8 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
   plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
-// What a rebuilt disk lacks before its end is taken from the files of the others (store/gaps.h).
+// What a rebuilt disk lacks before its end is taken from the files of the others (store/gaps.h). A hole in it
+// hides a fork, so that is sure to keep a sound disk whole only if both had the same last cold round.
 int GateRound::best_to_restore(int best) const {
   const int damaged = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
     const GateReport& one = members_.at(member);
@@ -373,7 +376,11 @@ int GateRound::best_to_restore(int best) const {
   const GateReport& sound = members_.at(best);
   const GateReport& other = members_.at(damaged);
   if (!is_usable(best) || !sound.disk.has_had_a_leader()) return other.can_rebuild ? damaged : kNoMember;
-  const bool goes_further = other.can_rebuild && other.disk.restored_ms >= sound.disk.restored_ms &&
+  const bool is_of_one_history = other.disk.restored_ms == sound.disk.restored_ms &&
+                                 other.standing.cold_ms == last_cold_ms() &&
+                                 sound.standing.cold_ms == last_cold_ms();
+  const bool goes_further = other.can_rebuild &&
+                            (other.disk.restored_ms > sound.disk.restored_ms || is_of_one_history) &&
                             !other.lacks(sound.end) && sound.lacks(other.saved);
   return goes_further ? damaged : best;
 }

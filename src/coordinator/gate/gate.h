@@ -169,6 +169,7 @@ class GateRound {
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);
   int choose_partner(int preferred, int other) const;
   int64_t last_restore_ms() const;
+  int64_t last_cold_ms() const;
   bool is_outlived() const;
   bool clusters_are_mixed() const;
   uint64_t cluster() const;

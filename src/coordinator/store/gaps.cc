@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/cluster_file.h"
 #include "coordinator/common/standing_json.h"
@@ -46,16 +47,19 @@ Gaps::Survey Gaps::survey(uint64_t first) const {
     return replicas_.own_values({entry_key(number)}, kGapReadTimeout).at(0);
   };
   const std::optional<EntryHead> before = first == 1 ? EntryHead() : head_of_entry(value_of(first - 1));
-  for (uint64_t number = first; number <= std::max(mark.entries, first + 1); ++number) {
-    const std::string value = value_of(number);
-    std::optional<EntryHead> head = head_of_entry(value);
-    if (number == first) {
-      if (head && before && head->previous != before->id) head.reset();  // Another entry, by a damaged key.
-      found.is_sound = head.has_value();
-      found.is_damaged = !head && !value.empty();
-    }
-    if (!head) continue;
-    found.ids[number - 1] = head->previous;
+  const std::string value = value_of(first);
+  const std::optional<EntryHead> head = head_of_entry(value);
+  // One that follows another entry is here by a damaged key.
+  found.is_sound = head && (!before || head->previous == before->id);
+  found.is_damaged = !found.is_sound && !value.empty();
+  if (found.is_sound) return found;
+  const std::string last_key = entry_key(std::max(mark.entries, first + 1));
+  for (std::optional<KeyValue> next = KeyValue{entry_key(first), ""};
+       (next = replicas_.own_entry_after(next->key, kGapReadTimeout)) && next->key <= last_key;) {
+    const std::optional<uint64_t> number = number_of_entry(next->key);
+    const std::optional<EntryHead> later = head_of_entry(next->value);
+    if (!number || !later) continue;
+    found.ids[*number - 1] = later->previous;
     break;
   }
   return found;
@@ -69,17 +73,21 @@ nlohmann::json Gaps::answer(const nlohmann::json& request) const {
 }
 
 // Nothing names these entries, so they are found by the one before. A history forks only with a restore or a
-// cold round, after which ids jump ahead, so none that records one is taken. The entry `before` is lost
-// on every disk, so the log records a restore in any case.
+// cold round, after which ids jump ahead. So one that records either is taken only from a store that had the
+// last cold round of this one. The entry `before` is lost on every disk, so the log records a restore in any
+// case.
 nlohmann::json Gaps::salvage_between(LogPosition after, uint64_t before, std::set<LogPosition> named) const {
   if (after.length + 1 >= before) return false;
   for (const std::filesystem::path& store : kept_.set_aside()) {
     const Remains remains(store, false, named);
     named.insert(remains.named().lower_bound({after.length + 1}),
                  remains.named().lower_bound({after.length + 2}));
+    const bool is_of_this_history =
+        HighWater(store).on_disk().standing.cold_ms == replicas_.mark().standing.cold_ms;
     LogPosition last = after;
     for (const auto& [number, entry] : remains.entries()) {
-      if (number == last.length + 1 && number < before && entry.previous == last.last_id && !entry.is_restore)
+      if (number == last.length + 1 && number < before && entry.previous == last.last_id &&
+          (is_of_this_history || !entry.is_restore))
         last = {number, entry.id};
     }
     if (last == after) continue;
@@ -153,14 +161,28 @@ bool Gaps::narrow(const JobLog& log) const {
     request["named"] = named;
     if (any_saves()) return true;
   }
-  if (all_looked) give_up(number, id, number == first ? end.last_id : id_in_want_of_one(number - 1));
+  if (all_looked) give_up(end, {number, id});
   return all_looked;
 }
 
-void Gaps::give_up(uint64_t number, uint64_t id, uint64_t previous) const {
-  spdlog::error("no disk has a sound copy of {}, so a marker takes its place", entry_key(number));
-  const LogEntry marker{.id = id, .previous = previous, .release = kFirstWithMarkers, .lost = true};
-  replicas_.save_marker({entry_key(number), encode_entry(marker).value()}, kGapReadTimeout);
+// Nothing names the entries before the last, and none of them follows `after`. They go from the back, so that
+// a marker always names the one before it.
+void Gaps::give_up(LogPosition after, LogPosition last) const {
+  constexpr size_t kMarkersOfAWrite = 64;
+  spdlog::error("no disk has a sound copy of {} to {}, so markers take their places",
+                entry_key(after.length + 1), entry_key(last.length));
+  std::vector<KeyValue> markers;
+  while (last != after) {
+    const LogPosition previous = last.length == after.length + 1
+                                     ? after
+                                     : LogPosition{last.length - 1, id_in_want_of_one(last.length - 1)};
+    const LogEntry marker{
+        .id = last.last_id, .previous = previous.last_id, .release = kFirstWithMarkers, .lost = true};
+    markers.push_back({entry_key(last.length), encode_entry(marker).value()});
+    last = previous;
+    if (last == after || markers.size() == kMarkersOfAWrite)
+      replicas_.save_markers(std::exchange(markers, {}), kGapReadTimeout);
+  }
 }
 
 }  // namespace ringcheck::coordinator

@@ -34,7 +34,7 @@ class Gaps {
   // Saves that entry again if this member holds it in another file or under another key, and gives it.
   std::optional<std::string> salvage(uint64_t number, uint64_t id) const;
 
-  // Mends or gives up one entry of the gap at which `log` stops, from the back. False if there is none, or
+  // Mends some of the gap at which `log` stops, or gives up its first stretch. False if there is none, or
   // it must wait for a member.
   bool narrow(const JobLog& log) const;
 
@@ -43,7 +43,7 @@ class Gaps {
 
   Survey survey(uint64_t first) const;
   nlohmann::json salvage_between(LogPosition after, uint64_t before, std::set<LogPosition> named) const;
-  void give_up(uint64_t number, uint64_t id, uint64_t previous) const;
+  void give_up(LogPosition after, LogPosition last) const;
 
   const Replicas& replicas_;
   const KeptDatabases& kept_;

@@ -292,8 +292,23 @@ void JobLog::record_restore() {
     return restore_to_record();
   };
   if (read(plan).empty()) return;
+  clear_place(length_ + 1, kTries.back());
   if (end_of_gap() || !replicas_.own_values({entry_key(length_ + 1)}, kTries.back()).at(0).empty()) refuse();
   append(plan);
+}
+
+// Damage to its key can put an earlier entry at a place that is still to come, and a restore then copies that
+// to every member. The entry has been read at its own place, so nothing goes with this copy.
+void JobLog::clear_place(uint64_t number, Duration timeout) const {
+  const KeyValue stored{entry_key(number), replicas_.own_values({entry_key(number)}, timeout).at(0)};
+  const std::optional<EntryHead> head = head_of_entry(stored.value);
+  const auto is_earlier = [&](const JobIndex&) {
+    const auto found = std::ranges::find(ids_, head.value().id);
+    return found != ids_.end() && std::cmp_less(found - ids_.begin(), number);
+  };
+  if (!head || !read(is_earlier)) return;
+  spdlog::warn("{} holds a copy of an earlier entry, which is deleted", stored.key);
+  etcd_.commit({.if_equal = {stored}, .deletes = {stored.key}}, timeout);
 }
 
 bool JobLog::has_read(uint64_t id) const {
@@ -308,9 +323,9 @@ std::optional<LogPosition> JobLog::end_of_gap() const {
     const std::optional<EntryHead> head = head_of_entry(next->value);
     if (!head || has_read(head->id)) continue;
     if (head->previous == last.last_id) return LogPosition{last.length + 1, head->id};
-    const uint64_t number = std::strtoull(next->key.c_str() + kEntryPrefix.size(), nullptr, 10);
-    if (next->key == entry_key(number) && number <= last.length + kLongestGap && !has_read(head->previous))
-      return LogPosition{number - 1, head->previous};
+    const std::optional<uint64_t> number = number_of_entry(next->key);
+    if (number && *number <= last.length + kLongestGap && !has_read(head->previous))
+      return LogPosition{*number - 1, head->previous};
   }
   for (const std::string& value : replicas_.own_loose_values(kTries.back())) {
     const std::optional<EntryHead> head = head_of_entry(value);
@@ -403,7 +418,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
     try {
       // Once the place is taken, by this entry or another, no copy of the transaction can commit later.
       persist([&](Duration timeout) {
-        etcd_.commit(transaction, timeout);
+        if (!etcd_.commit(transaction, timeout).succeeded) clear_place(length + 1, timeout);
         catch_up(timeout, length + 1);
       });
     } catch (const std::exception& error) {

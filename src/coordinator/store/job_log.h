@@ -158,6 +158,7 @@ class JobLog {
   void note_losses(const LogEntry& entry);
   Change restore_to_record() const;
   void record_restore();
+  void clear_place(uint64_t number, Duration timeout) const;
   void show_losses();
   void look_after_space();
 

@@ -15,9 +15,8 @@ constexpr size_t kLargestRestoreBytes = 1 << 16;
 
 // Nothing, unless both its key and its value are sound.
 std::optional<std::pair<uint64_t, Remains::Entry>> numbered_entry(const KeyValue& stored) {
-  const uint64_t number = std::strtoull(stored.key.c_str() + kEntryPrefix.size(), nullptr, 10);
-  const auto head =
-      number > 0 && stored.key == entry_key(number) ? head_of_entry(stored.value) : std::nullopt;
+  const uint64_t number = number_of_entry(stored.key).value_or(0);
+  const auto head = number > 0 ? head_of_entry(stored.value) : std::nullopt;
   if (!head) return std::nullopt;
   const LogEntry entry =
       head->expanded_bytes <= kLargestRestoreBytes ? decode_entry(stored.value) : LogEntry();

@@ -67,6 +67,12 @@ LogReading chain_after(LogPosition end, std::vector<KeyValue> pairs) {
 
 std::string entry_key(uint64_t number) { return fmt::format("{}{:012}", kEntryPrefix, number); }
 
+std::optional<uint64_t> number_of_entry(const std::string& key) {
+  if (!key.starts_with(kEntryPrefix)) return std::nullopt;
+  const uint64_t number = std::strtoull(key.c_str() + kEntryPrefix.size(), nullptr, 10);
+  return key == entry_key(number) ? std::optional(number) : std::nullopt;
+}
+
 Replicas::Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links)
     : index_(index),
       etcd_(etcd),

@@ -29,6 +29,7 @@ inline constexpr std::string_view kEntryPrefix = "log/";
 inline constexpr std::string_view kBlobPrefix = "blob/";
 inline constexpr std::string_view kNotePrefix = "note/";
 std::string entry_key(uint64_t number);
+std::optional<uint64_t> number_of_entry(const std::string& key);  // Nothing, if the key is none of those.
 
 struct StoredEntry {
   KeyValue stored;
@@ -93,7 +94,9 @@ class Replicas {
 
   // For a value that never changes. Raft takes it to every member, which repairs each damaged copy.
   void save_again(const KeyValue& pair, Duration timeout) const;
-  void save_marker(const KeyValue& pair, Duration timeout) const { etcd_.commit({.puts = {pair}}, timeout); }
+  void save_markers(std::vector<KeyValue> pairs, Duration timeout) const {
+    etcd_.commit({.puts = std::move(pairs)}, timeout);
+  }
 
   HighWaterMark mark() const { return high_water_.mark(); }
   bool keeps_a_replaced_database() const { return links_.keeps_a_replaced_database(); }
