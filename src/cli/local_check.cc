@@ -188,7 +188,13 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
                                           status.expected_states, status.is_unordered()),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  model = compile_search(due, {alarm.token(), children.alone});
+  const ChildControl compiling{alarm.token(), children.alone};
+  const auto compile_due = [&] { model = compile_search(due, compiling); };
+  if (!plan.is_try()) {
+    compile_due();
+  } else if (const std::optional<std::string> failure = Errands(compiling).failure_of(compile_due)) {
+    return plan.without_try(*failure, Errands(compiling));
+  }
   if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) {
     hunt.work(states);

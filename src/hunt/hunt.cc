@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/failed_check.h"
+#include "base/memory_limit.h"
 #include "search/proof/setback.h"
 
 namespace ringcheck {
@@ -30,6 +31,7 @@ constexpr uint64_t kStatesBeforeRuns = 2'000;
 // How soon it does that. Most searches end before it begins.
 constexpr uint64_t kWaitUs = 100'000;
 constexpr uint64_t kFreeUs = 80'000;
+constexpr uint32_t kMostRefusals = 12;
 constexpr uint64_t kTimeShare = 10;
 constexpr uint64_t kQuietUs = 500'000;  // A search that ends this soon needs no news.
 
@@ -56,49 +58,59 @@ Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits
       states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),
       started_us_(clock.now_us()),
-      cost_(*model_),
-      runner_(*model_),
-      runs_(runner_, {}),
+      waits_until_us_(started_us_ + kWaitUs),
       ended_(model_->initial_violation().has_value()),
       free_work_(kFindingWork),
       quiet_until_us_(started_us_ + kQuietUs) {}
 
 bool Hunt::may_work(uint64_t searched_states) const {
-  const auto work_of = [&](uint64_t states) { return static_cast<double>(states) * cost_.mean(); };
+  const auto work_of = [&](uint64_t states) {
+    return parts_ ? static_cast<double>(states) * parts_->cost.mean() : 0;
+  };
   if (shrinker_) searched_states = std::min(searched_states, cut_);
   const double searched = work_of(searched_states);
   const double earned = std::min({searched * kEarlyShare, kEarlyWork + searched * kLateShare,
                                   work_of(std::max(searched_states, states_at_limit_)) * kLimitShare});
-  return !ended_ && (runner_.work() < free_work_ || static_cast<double>(runner_.work()) < earned);
+  return !ended_ && (work_done() < free_work_ || static_cast<double>(work_done()) < earned);
 }
 
 // It is called only while some number of states allows more work, so `cut_` stops below twice that number.
-void Hunt::advance() {
+bool Hunt::advance() {
   while (!shrinker_ && !may_work(cut_)) cut_ *= 2;
   try {
-    if (cost_.work() * kSamplingShare < runner_.work()) {
-      cost_.sample(runs_.state());
+    const Refusable refusable;
+    auto& [cost, runner, runs] = parts_ ? *parts_ : parts_.emplace(*model_);
+    if (cost.work() * kSamplingShare < runner.work()) {
+      cost.sample(runs.state());
     } else if (shrinker_) {
       shrinker_->work();
-    } else if (std::optional<hunt::Bug> bug = runs_.work()) {
-      shrinker_.emplace(runner_, *std::move(bug));
-      free_work_ = runner_.work() + kShrinkingWork;
+    } else if (std::optional<hunt::Bug> bug = runs.work()) {
+      shrinker_.emplace(runner, *std::move(bug));
+      free_work_ = runner.work() + kShrinkingWork;
     }
     ended_ = shrinker_ && (shrinker_->ended() || (!traces_ && !may_work(0)));
+  } catch (const std::bad_alloc&) {
+    ended_ = shrinker_ || ++refusals_ == kMostRefusals;
+    if (!shrinker_) parts_.reset();
+    waits_until_us_ = clock_.now_us() + (kWaitUs << refusals_);
+    return false;
   } catch (const InputError&) {
     ended_ = true;  // A step has passed a limit of the language. The search will say so, if it gets that far.
   } catch (const FailedCheck&) {
     ended_ = true;  // No verdict rests on these runs.
   }
+  return true;
 }
 
 bool Hunt::work(uint64_t searched_states) {
   if (searched_states < states_before_runs_ || !may_work(searched_states)) return false;
   const uint64_t before_us = clock_.now_us();
   const uint64_t age_us = before_us - started_us_;
-  if (age_us < kWaitUs || worked_us_ > (shrinker_ ? 2 : 1) * kFreeUs + age_us / kTimeShare) return false;
-  for (const uint64_t end = runner_.work() + kSliceWork; runner_.work() < end && may_work(searched_states);)
-    advance();
+  if (before_us < waits_until_us_ || worked_us_ > (shrinker_ ? 2 : 1) * kFreeUs + age_us / kTimeShare)
+    return false;
+  for (const uint64_t end = work_done() + kSliceWork; work_done() < end && may_work(searched_states);) {
+    if (!advance()) break;
+  }
   worked_us_ += clock_.now_us() - before_us;
   return true;
 }
@@ -113,7 +125,7 @@ std::optional<FoundViolation> Hunt::found() const {
 // Each costs a replay and a write, so while it shrinks, only a gain of a fifth is news.
 std::optional<FoundViolation> Hunt::take_news() {
   if (!traces_ || !shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
-  const bool ripe = ended_ || (runner_.work() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
+  const bool ripe = ended_ || (work_done() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
   if (!ripe || clock_.now_us() < quiet_until_us_) return std::nullopt;
   shown_depth_ = shrinker_->depth();
   return shrinker_->violation();
@@ -133,9 +145,9 @@ Cause Hunt::ends_search(uint64_t searched_states) const {
 bool Hunt::finish(SearchOutcome& outcome) {
   if (outcome.unordered && !shrinker_) return true;  // Its count depends on timing, and so allows nothing.
   if (!shrinker_ && outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
-  for (const uint64_t end = runner_.work() + kSliceWork;
+  for (const uint64_t end = work_done() + kSliceWork;
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
-    if (runner_.work() >= end) return false;
+    if (work_done() >= end) return false;
   }
   if (ends_search(outcome.states) == Cause::kStateLimit && !search::is_cut_short(outcome) &&
       outcome.verdict != Verdict::kSafe)

@@ -43,7 +43,8 @@ class Hunt {
 
  private:
   bool may_work(uint64_t searched_states) const;
-  void advance();
+  uint64_t work_done() const { return parts_ ? parts_->runner.work() : 0; }
+  bool advance();  // False if it was refused memory.
 
   const std::shared_ptr<const Model> model_;
   const uint64_t states_at_limit_;  // A guess.
@@ -56,9 +57,17 @@ class Hunt {
   const uint64_t started_us_;
   uint64_t worked_us_ = 0;
 
-  hunt::StateCost cost_;
-  hunt::Runner runner_;
-  hunt::RandomRuns runs_;
+  // If memory is refused before a find, these begin anew a while later, and so come to the same.
+  struct Parts {
+    explicit Parts(const Model& model) : cost(model), runner(model), runs(runner, {}) {}
+
+    hunt::StateCost cost;
+    hunt::Runner runner;
+    hunt::RandomRuns runs;
+  };
+  std::optional<Parts> parts_;
+  uint32_t refusals_ = 0;
+  uint64_t waits_until_us_;
   std::optional<hunt::Shrinker> shrinker_;
   bool ended_;
   uint64_t free_work_;  // It may do this much, however small the search.

@@ -159,7 +159,7 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
     // A fault whose moment has not come may still move it.
     run.is_over = run.faults.empty() || run.faults.back() <= run.steps;
     if (!run.is_over) std::tie(run.faults.back(), walk.idle) = std::pair(0, 0);
-    runner_.ask(walk.at);
+    if (run.steps < run.most_steps || !runner_.has_judged_its_share()) runner_.ask(walk.at);
     return {};
   }
   path_.push_back(move.step);
@@ -181,7 +181,9 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
   for (; !run.changes.empty() && run.changes.back() <= run.steps; run.changes.pop_back())
     walk.schedule.change(walk.dice);
   if (run.steps == run.releases_until) walk.schedule.leftovers = Leftovers::kHeld;
-  if (walk.at.is_done() || walk.idle % 8 == 1 || walk.dice.one_in(run.judging_odds)) runner_.ask(walk.at);
+  if (walk.at.is_done() ||
+      ((walk.idle % 8 == 1 || walk.dice.one_in(run.judging_odds)) && !runner_.has_judged_its_share()))
+    runner_.ask(walk.at);
   if (run.probe_odds != 0 && walk.dice.one_in(run.has_failed ? run.probe_odds : 2 * run.probe_odds))
     begin_probe();
   return {};

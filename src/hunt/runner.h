@@ -37,12 +37,16 @@ class Runner {
   // Works until `stop_work` at most. Gives false if it has yet to answer.
   bool judge(uint64_t stop_work, std::optional<ViolationKind>& answer) {
     if (!is_asked_) return true;
+    const uint64_t before = work();
     is_asked_ = !judge_.resume(walker.stepper(), stop_work);
+    judging_work_ += work() - before;
     if (!is_asked_) answer = judge_.violation();
     return !is_asked_;
   }
 
   bool is_asked() const { return is_asked_; }
+  // The way out of a quiet state can be the whole rest of its run, so judging could take all the time.
+  bool has_judged_its_share() const { return judging_work_ > work() / 4 + compiler::Stepper::kSliceWork; }
 
   uint64_t work() const { return walker.stepper().work(); }  // As Expansion::work.
   uint64_t end_of_slice() const { return work() + compiler::Stepper::kSliceWork; }
@@ -54,6 +58,7 @@ class Runner {
  private:
   compiler::RestJudge judge_;
   bool is_asked_ = false;
+  uint64_t judging_work_ = 0;
 };
 
 }  // namespace ringcheck::hunt

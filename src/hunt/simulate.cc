@@ -25,27 +25,35 @@ void Simulator::take(hunt::Bug bug) {
                                                   .takes_faults = options_.takes_faults});
 }
 
-// To confirm a hang, the replay lists all that can follow it, which takes minutes while deep queues still
-// drain. A trace goes on to the hang itself anyway, so a long one loses nothing.
+std::optional<std::vector<StepId>> path_to_hang(hunt::Runner& runner, std::vector<StepId> path,
+                                                uint64_t seed) {
+  constexpr uint64_t kMostStepsToAHang = 4096;
+  walking::Position at = runner.start();
+  for (const StepId step : path) {
+    if (const walking::Move move = runner.walker.follow(at, step); move.step == 0 || move.violation)
+      return {};
+  }
+  walking::Walk walk = runner.walker.start(std::move(at), seed);
+  for (uint64_t steps = 0; steps < kMostStepsToAHang && walk.idle == 0; ++steps) {
+    const walking::Move move = runner.walker.step(walk, false);
+    if (move.violation) return {};
+    if (move.step == 0) break;
+    path.push_back(move.step);
+  }
+  if (!walk.at.may_be_quiet()) return {};
+  std::optional<ViolationKind> kind;
+  runner.ask(walk.at);
+  runner.judge(UINT64_MAX, kind);
+  return kind == ViolationKind::kStuck ? std::optional(std::move(path)) : std::nullopt;
+}
+
+// A trace goes on to the hang itself anyway, so a long one loses nothing.
 void Simulator::run_on_to_hang() {
   constexpr uint64_t kStepsOfALongRun = 200;
-  constexpr uint64_t kMostStepsToAHang = 4096;
   FoundViolation found = shrinker_.value().violation();
   if (found.kind != ViolationKind::kStuck || found.depth < kStepsOfALongRun) return;
-  walking::Position at = runner_.start();
-  for (const StepId step : found.path) runner_.walker.follow(at, step);
-  walking::Walk walk = runner_.walker.start(std::move(at), options_.seed);
-  for (uint64_t steps = 0; steps < kMostStepsToAHang && walk.idle == 0; ++steps) {
-    const walking::Move move = runner_.walker.step(walk, false);
-    if (move.violation) return;
-    if (move.step == 0) break;
-    found.path.push_back(move.step);
-  }
-  if (!walk.at.may_be_quiet()) return;
-  std::optional<ViolationKind> kind;
-  runner_.ask(walk.at);
-  runner_.judge(UINT64_MAX, kind);
-  if (kind == ViolationKind::kStuck) shrinker_.emplace(runner_, hunt::Bug{*kind, std::move(found.path)});
+  if (std::optional<std::vector<StepId>> path = path_to_hang(runner_, std::move(found.path), options_.seed))
+    shrinker_.emplace(runner_, hunt::Bug{found.kind, *std::move(path)});
 }
 
 void Simulator::shorten() {
@@ -70,6 +78,8 @@ bool Simulator::work() {
     shorten();
   } catch (const InputError&) {
     has_ended_ = true;  // Another run passes a limit of the language, which takes nothing from this one.
+  } catch (const std::bad_alloc&) {
+    has_ended_ = true;
   }
   return true;
 }

@@ -43,6 +43,11 @@ class Simulator {
   bool has_ended_ = false;
 };
 
+// That path, and the steps from its end to a quiet state that is stuck, if a run gets to one. To confirm a
+// hang any sooner, a replay lists all that can follow, which takes minutes while deep queues still drain.
+std::optional<std::vector<StepId>> path_to_hang(hunt::Runner& runner, std::vector<StepId> path,
+                                                uint64_t seed);
+
 // After so much work of runs, Model::optimise() pays. A wide state takes long to compile, and its steps are
 // mostly copying.
 inline uint64_t work_before_optimising(const Model& model) {

@@ -161,6 +161,10 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
     verdict.survey = {.violation = facts.survey_of_fixed->violation};
   if (facts.wrap.tried.violation && !verdict.is(Verdict::kViolation))
     (verdict.survey ? *verdict.survey : verdict.survey.emplace()).near_wrap = facts.wrap.tried.violation;
+  if (!facts.untried.empty())
+    (verdict.survey ? *verdict.survey : verdict.survey.emplace()).untried = facts.untried;
+  if (verdict.survey && verdict.survey->states < outcome.states)
+    verdict.survey->states = 0;  // It is refuted.
   if (!verdict.is(Verdict::kIncomplete)) return verdict;
   if (outcome.cause == Cause::kDepthLimit && !options.limits.max_depth)
     outcome.reason += ", which `--max-depth` raises";

@@ -74,11 +74,6 @@ uint64_t price_of_states(const Recipe& program, Reductions reductions) try {
   return 1;  // The search will meet that limit of the language too.
 }
 
-std::vector<uint8_t> sampled_points(const Program& program, uint32_t depth,
-                                    const std::optional<Variant>& only) {
-  return only ? sample_points(program, build_program(*only)) : sample_points(program, depth);
-}
-
 SmallOutcome small_search(const Variant& written, const Recipe& searched, const CompileOptions& options,
                           const SearchLimits& limits) try {
   const Program program = searched.build();
@@ -149,8 +144,8 @@ constexpr std::array<Answer, sizeof...(kFunctions)> kAnswersOf = {ChildCall<kFun
 // All that a child can be asked.
 constexpr auto kAnswers =
     kAnswersOf<code_of, replay_found, is_endless_or_refused, fly_pilot, measure_queues, marks_and_prospects,
-               price_of_states, sampled_points, try_wraps, survey_sizes, induction::answer, confirm_induction,
-               judge_cycles, search_numbered, small_search, find_unconfirmed, profile_of,
+               price_of_states, sample_points, seek_covers, try_wraps, survey_sizes, induction::answer,
+               confirm_induction, judge_cycles, search_numbered, small_search, find_unconfirmed, profile_of,
                fewer_states_to_pass>;
 
 size_t number_of(Answer answer) { return std::ranges::find(kAnswers, answer) - kAnswers.begin(); }
@@ -223,18 +218,20 @@ auto Errands::unless_cut_short(const Ask& ask) const -> decltype(ask()) {
 }
 
 // What stops the job is no failure of the try, and nor is what another machine may do better.
-auto Errands::unless_it_fails(const auto& ask, const auto& undecided) const -> decltype(ask()) {
+std::optional<std::string> Errands::failure_of(const std::function<void()>& attempt) const {
   try {
-    return ask();
+    attempt();
+    return {};
+  } catch (const InputError& error) {
+    return error.what();
   } catch (const ChildKilled&) {
     throw;
   } catch (const ChildLate&) {
     throw;
   } catch (const ChildFailed& failure) {
-    const bool awaits_memory =
-        dynamic_cast<const ChildTooLarge*>(&failure) != nullptr && !control_.value().alone;
-    if (awaits_memory || control_.value().stop.stop_requested()) throw;
-    return undecided(failure.what());
+    const bool is_large = dynamic_cast<const ChildTooLarge*>(&failure) != nullptr;
+    if (control_ && (control_->stop.stop_requested() || (is_large && !control_->alone))) throw;
+    return failure.what();
   }
 }
 
@@ -268,18 +265,22 @@ uint64_t Errands::price_states(const Search& search) const {
                                     search.compile.reductions);
 }
 
-std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth,
-                                            const std::optional<Variant>& only) const {
-  return ask_child<sampled_points>(control_, "sampling runs", Recipe{variant}, depth, only);
+std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
+  return ask_child<ringcheck::sample_points>(control_, "sampling runs", Recipe{variant}, depth);
+}
+
+std::vector<uint32_t> Errands::seek_covers(const Variant& variant, const Variant& fixed,
+                                           const std::vector<uint32_t>& covers) const {
+  return ask_child<ringcheck::seek_covers>(control_, "sampling runs", Recipe{variant}, Recipe{fixed}, covers);
 }
 
 WrapTry Errands::try_wraps(const Variant& written, uint64_t max_states) const {
-  return unless_it_fails(
-      [&] {
-        return ask_child<ringcheck::try_wraps>(control_, "trying counters near their wrap", Recipe{written},
-                                               max_states);
-      },
-      [](std::string why) { return WrapTry{.undecided = std::move(why)}; });
+  WrapTry tried;
+  const std::optional<std::string> failure = failure_of([&] {
+    tried = ask_child<ringcheck::try_wraps>(control_, "trying counters near their wrap", Recipe{written},
+                                            max_states);
+  });
+  return failure ? WrapTry{.undecided = *failure, .is_worth_repeating = true} : tried;
 }
 
 Survey Errands::survey(const Variant& written) const {

@@ -3,6 +3,7 @@
 // run in child processes, and each throws as call_child() does. Thread-safe.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -29,18 +30,22 @@ class Errands {
   // Without a control they run in this process, which suits only a variant that is known to be small.
   explicit Errands(std::optional<ChildControl> control = {}) : control_(std::move(control)) {}
 
+  // Of work for a try, which the job can do without: why it has failed, if it has. It throws only if the job
+  // is stopped, or if another time or machine may do better.
+  std::optional<std::string> failure_of(const std::function<void()>& attempt) const;
+
   Replayed replay(const Search& search, const FoundViolation& found) const;
   bool is_endless(const Variant& written, const std::string& bound) const;
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
   QueueWidths measure_queues(const Search& search, uint64_t states = UINT64_MAX) const;
   WeighedMarks weigh_marks(const Search& proof) const;
   uint64_t price_states(const Search& search) const;  // As Expansion::work, in its first levels.
-  // `only` is the variant at the one length to sample, if there is such.
-  std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth,
-                                     const std::optional<Variant>& only = {}) const;
+  std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These take as long as a search.
   WrapTry try_wraps(const Variant& written, uint64_t max_states) const;
+  std::vector<uint32_t> seek_covers(const Variant& variant, const Variant& fixed,
+                                    const std::vector<uint32_t>& covers) const;
   Survey survey(const Variant& written) const;
   induction::Attempt induce(const induction::Request& request) const;
   Confirmed confirm(const Variant& written, const Induction& proof) const;
@@ -75,7 +80,6 @@ class Errands {
   auto unless_too_large(const Ask& ask) const -> decltype(ask());
   template <typename Ask>
   auto unless_cut_short(const Ask& ask) const -> decltype(ask());
-  auto unless_it_fails(const auto& ask, const auto& undecided) const -> decltype(ask());
 
   std::optional<ChildControl> control_;
 };

@@ -56,7 +56,8 @@ struct Tries {
 struct AnyLength {
   std::string parameter;
   uint64_t max_states = 0;
-  std::string before;  // The Facts that it goes back to.
+  bool has_quick_proof = false;  // At its own length.
+  std::string before;            // The Facts that it goes back to.
 };
 
 // A job whose length is `any` is hunted with a number in its place.
@@ -71,6 +72,9 @@ struct Wrap {
 };
 
 struct Facts {
+  // Whether the search that is due belongs to a try, which the job can do without.
+  bool is_in_try() const { return !kept && (hunt || any || fixed); }
+
   enum class Phase : uint8_t {
     kChosen,
     kUsual,       // Each default bound is raised at its first wait.
@@ -98,6 +102,7 @@ struct Facts {
   std::optional<AnyLength> any;
   std::optional<FixedLength> fixed;
   std::optional<Survey> survey_of_fixed;  // Once that has found nothing.
+  std::vector<std::string> untried;       // A sentence for each try that has failed.
   bool has_sized_forms = false;
   std::optional<Induction> induction;  // An attempt that has failed.
 

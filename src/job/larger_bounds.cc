@@ -81,6 +81,7 @@ LargerSearch try_with(const Search& search, const Bounds& settings, const JobVer
   if (outcome->violation && search.aim == Search::Aim::kDecide)
     return {settings, Verdict::kViolation, outcome->violation->kind};
   const JobVerdict found = verdict_of(search.program, *outcome);
+  if (has_any_length(*search.program) != has_any_length(*safe.program)) return {settings};
   if (!found.is(Verdict::kSafe) || !needs_of(*search.written, *search.program, found.reached()).empty())
     return {settings};
   // A variant can break at just one depth, by what `has_room` gives, so a larger one speaks for no other.

@@ -66,7 +66,12 @@ JobPlan::Step JobPlan::take(rules::Turn& turn, std::shared_ptr<const Stage> (*fo
   turn.chosen = chosen_;
   std::shared_ptr<const Stage> then;
   try {
-    then = follow(turn);
+    // A find whose replay fails is no mere try any more.
+    if (!is_try() || turn.is_stopped || turn.has_failed || (turn.outcome.violation && !stage_->facts.any)) {
+      then = follow(turn);
+    } else if (const auto failure = turn.errands.failure_of([&] { then = follow(turn); })) {
+      return without_try(*failure, turn.errands);
+    }
   } catch (const ChildLate& late) {
     if (!turn.shown) return without_trace(std::move(turn.outcome), late.limit, late.what());
     turn.shown->outcome.cause = late.limit;
@@ -108,6 +113,14 @@ JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands
   rules::Turn turn(*stage_, {}, errands);
   turn.reference = &found;
   turn.is_alone = true;
+  return take(turn, rules::follow);
+}
+
+JobPlan::Step JobPlan::without_try(const std::string& why, const Errands& errands) const {
+  rules::Turn turn(*stage_, {.cause = Cause::kNoRoom, .reason = why}, errands);
+  turn.next.alone.clear();
+  turn.next.parked.reset();
+  turn.has_failed = true;
   return take(turn, rules::follow);
 }
 

@@ -48,6 +48,7 @@ class JobPlan {
   std::vector<std::string> news() const;
   bool is_hunt() const { return stage_->facts.hunt.has_value(); }  // That search has only random runs.
   bool has_random_runs() const;                                    // Beside it.
+  bool is_try() const { return stage_->facts.is_in_try(); }        // The job can do without it.
   bool has_violation() const { return stage_->facts.kept.has_value(); }
   // Whether search_alone() is due, in place of a search on the fast engine.
   bool is_alone() const { return !stage_->facts.alone.empty(); }
@@ -57,6 +58,7 @@ class JobPlan {
   Step next(SearchOutcome outcome, const Errands& errands) const;
   Step next(const ReferenceResult& found, const Errands& errands) const;
   Step search_alone(const Errands& errands) const;
+  Step without_try(const std::string& why, const Errands& errands) const;  // For one that cannot be made.
   // As next(), for an outcome after which no search may follow, whatever its cause. Only one with a violation
   // needs an errand.
   JobVerdict stopped(SearchOutcome outcome, const Errands& errands = Errands()) const;

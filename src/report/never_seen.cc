@@ -38,8 +38,10 @@ std::vector<std::string> never_seen(const Program& program, const std::vector<bo
     const bool counts = mod.is_computed && !mod.is_sink && mod.lowered_at.empty();
     return counts && !reached[points.wrapped(index)] ? mod.name : "";
   });
-  add("a full send queue of", program.queue_pairs, [&](const QueuePair& pair, uint32_t index) {
-    return pair.states_depth && !reached[points.full(index, Points::kSendQueue)] ? pair.name : "";
+  // A post that takes the last place leaves no mark, and the next would be a violation.
+  add("a lack of room in the send queue of", program.queue_pairs, [&](const QueuePair& pair, uint32_t index) {
+    const bool can_lack = !pair.overflows || has_step(program, Code::kHasRoom);
+    return pair.states_depth && can_lack && !reached[points.full(index, Points::kSendQueue)] ? pair.name : "";
   });
   add("a lack of receives on", program.queue_pairs, [&](const QueuePair& pair, uint32_t index) {
     return pair.states_notices && !reached[points.full(index, Points::kNoticeQueue)] ? pair.name : "";

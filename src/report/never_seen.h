@@ -8,7 +8,7 @@
 
 namespace ringcheck {
 
-// Phrases, such as "a full send queue of link[0]". `reached` has a flag for each of Program::points.
+// Phrases, such as "a wrap of sent". `reached` has a flag for each of Program::points.
 std::vector<std::string> never_seen(const Program& program, const std::vector<bool>& reached);
 
 }  // namespace ringcheck

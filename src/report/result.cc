@@ -193,6 +193,7 @@ void add_length(json& result, const JobVerdict& verdict, const LengthFacts& leng
   for (const json phrase : length.assumptions) {
     if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
   }
+  for (const std::string& claim : length.claims) result["claims"].push_back(claim);
   if (!verdict.is_tallied) return;
   mark_as_possible(result, length.possible_covers);
   for (const ShortPoint& point : length.short_points)
@@ -367,10 +368,26 @@ Result make_result(const Program& program, const Trace& trace) {
           {.verdict = Verdict::kViolation, .violation_depth = trace.depth()}};
 }
 
+constexpr const char* kBeside = "beside";
+constexpr std::array kKeysBesideEarlyViolation = {"smaller_sizes", "raised"};
+
+json early_violation(const json& result) {
+  json violation = result.at("violation");
+  for (const char* key : kKeysBesideEarlyViolation) {
+    if (result.contains(key)) violation[kBeside][key] = result.at(key);
+  }
+  return violation;
+}
+
 void fall_back_on(json& result, json violation) {
   if (verdict_in(result) == Verdict::kSafe)
     result.update({{"reason", kMissedReason}, {"cause", name_of(Cause::kMissed)}});
   result["verdict"] = "violation";
+  for (const char* key : kKeysBesideEarlyViolation) {
+    if (violation.contains(kBeside) && violation[kBeside].contains(key) && !result.contains(key))
+      result[key] = violation[kBeside][key];
+  }
+  violation.erase(kBeside);
   result["violation"] = std::move(violation);
   result["caveats"] = caveats(result);
 }

@@ -56,7 +56,11 @@ Result make_result(const Variant& variant, const Stopped& stopped);
 // The same in no time, with no `bounds` or `assumptions`, and with only the parameters that were set.
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped);
 
-// As JobVerdict::fall_back_on(), for a stored result.
+// What is stored of a result that shows a violation while its job goes on: that, and what only a worker
+// knows.
+nlohmann::json early_violation(const nlohmann::json& result);
+
+// As JobVerdict::fall_back_on(), for a stored result, and what the last gave.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);
 
 // The value of a violation's key.

@@ -88,7 +88,7 @@ Paragraphs advice_of(const Survey& survey, bool has_violation) {
   Paragraphs paragraphs;
   if (has_violation) return paragraphs;
   if (survey.states != 0 && !survey.violation) paragraphs.push_back(guess_of_states(survey.states));
-  if (!survey.length.empty()) paragraphs.push_back(hint_of_length(survey.length));
+  if (!survey.length.empty() && !survey.violation) paragraphs.push_back(hint_of_length(survey.length));
   return paragraphs;
 }
 
@@ -113,14 +113,16 @@ Paragraphs survey_news(const Survey& survey) {
 }
 
 nlohmann::json survey_json(const Survey& survey, bool has_violation) {
+  Paragraphs sentences = sentences_of(survey, has_violation);
+  sentences.insert(sentences.end(), survey.untried.begin(), survey.untried.end());
   nlohmann::json json = {{"estimated_states", nullptr},
                          {"no_violation", survey.clean},
                          {"violation", nullptr},
                          {"runs_at_full_size", survey.runs},
                          {"never_seen", survey.never_seen},
-                         {"sentences", sentences_of(survey, has_violation)},
+                         {"sentences", sentences},
                          {"advice", advice_of(survey, has_violation)}};
-  if (!survey.length.empty()) json["may_be_any"] = survey.length;
+  if (!survey.length.empty() && !survey.violation) json["may_be_any"] = survey.length;
   if (survey.states != 0) json["estimated_states"] = survey.states;
   if (survey.violation) json["violation"] = smaller_json(*survey.violation);
   if (survey.near_wrap) json["near_wrap"] = smaller_json(*survey.near_wrap);

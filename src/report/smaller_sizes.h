@@ -38,6 +38,7 @@ struct Survey {
   bool is_out_of_reach = false;  // The estimate is far beyond the job's limit of states.
   uint64_t runs = 0;             // Of the longest hunt at the job's own sizes that met no violation,
   std::vector<std::string> never_seen;  // and what they did not try.
+  std::vector<std::string> untried;     // A sentence for each try that the job did without.
 };
 
 // As "`-D SLOTS=2 -D MESSAGES=5`".

@@ -100,6 +100,7 @@ struct LengthFacts {
   std::vector<uint32_t> possible_covers;  // Of Points::goals, those that no real run was seen to reach.
   std::vector<std::string> assumptions;   // What the model assumes of the short lengths.
   std::vector<ShortPoint> short_points;
+  std::vector<std::string> claims;  // That only they rest on.
 };
 
 struct JobVerdict {

@@ -224,7 +224,14 @@ class Process final : public WorkerHost {
   Compiled compile(const JobSpec& job, std::stop_token stop) override {
     const auto plan = std::make_shared<const JobPlan>(plan_of(job));
     const Search& search = plan->due();
-    const std::shared_ptr<const Model> model = compile_search(search, patient(stop));
+    std::shared_ptr<const Model> model;
+    const auto compile_due = [&] { model = compile_search(search, patient(stop)); };
+    if (!plan->is_try() || plan->is_alone()) {
+      compile_due();
+    } else if (const std::optional<std::string> why = Errands(patient(stop)).failure_of(compile_due)) {
+      throw FailedTry(
+          sound_result(*plan, {.cause = Cause::kNoRoom, .reason = *why}, 0, job.time, patient(stop)));
+    }
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },

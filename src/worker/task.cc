@@ -69,6 +69,8 @@ void Task::attempt(std::function<Product()> work) {
           *product = work();
         } catch (const InputError& error) {
           *product = JobResult{make_result(job->variant, {.reason = error.what()}).json, {}};
+        } catch (const FailedTry& failed) {
+          *product = failed.result;
         } catch (const ChildTooLarge& error) {
           *product = Failed{.cause = Failed::kSmallWorker, .why = error.what()};
         } catch (const Unsound& error) {

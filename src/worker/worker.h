@@ -50,6 +50,12 @@ struct Unsound : std::runtime_error {
   JobResult result;
 };
 
+// A search that the job can do without cannot be compiled. The result names the next.
+struct FailedTry : std::runtime_error {
+  explicit FailedTry(JobResult result) : std::runtime_error("a try has failed"), result(std::move(result)) {}
+  JobResult result;
+};
+
 struct WorkerLimits {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;

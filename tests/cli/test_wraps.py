@@ -198,7 +198,42 @@ def test_a_cover_that_only_another_length_reaches_is_not_reached(tmp_path):
     assert [cover["name"] for cover in result["coverage"]["covers"] if cover["reached"]] == ["sent"]
     (tmp_path / "b.ring").write_text((LONG % "").replace("poll(link);", 'poll(link); if (n + 2 > MESSAGES) '
                                                          '{ if (n == 0) { cover("alone"); } }'))
-    run("check", tmp_path / "b.ring", "--require-covers", status=3)
+    run("check", tmp_path / "b.ring", "--require-covers", "--max-states=20000000", status=3)
+
+
+def test_a_long_job_reaches_the_covers_of_its_last_message_and_of_raised_bounds(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 2000000; fabric { }
+        host tx { mem acked: 0..N; } host rx { } qp q: tx <-> rx; stream m: N;
+        process sender on tx {
+          for (n in 0..N - 1) {
+            if (n - acked == 14) { cover("window"); }
+            await (n - acked < 14); send(q, n + 1); poll(q);
+          }
+          cover("end");
+        }
+        service receiver on rx {
+          loop { var n: 0..N = recv(q); deliver(m, n); write(q, tx.acked, n); poll(q); }
+        }""")
+    [result] = run_json("check", tmp_path / "a.ring", "--require-covers", "--max-states=20000000", status=0)
+    assert result["method"] == "forms"
+
+
+@pytest.mark.parametrize("length", ["5000000", "any"])
+def test_a_proof_for_every_length_says_that_a_bound_hides_a_violation(tmp_path, length):
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { } host tx { } host rx { mem cell[3]: 0..N; }
+        qp q: tx <-> rx { notices = 1; } stream m: N;
+        process sender on tx {
+          for (n in 1..N) { write(q, rx.cell[n % 3], n, signaled = false); send(q, 0); poll(q); }
+        }
+        process receiver on rx { for (n in 1..N) { recv(q); deliver(m, cell[n % 3]); } }""")
+    [result] = run_json("check", tmp_path / "a.ring", f"-DN={length}", status=0)
+    assert result["method"] == "forms" and "A bound hides a violation" in result["caveats"][0]
+
+
+def test_a_proof_for_every_length_names_what_only_short_ones_are_exempt_from(tmp_path):
+    (tmp_path / "a.ring").write_text(LONG % "" + " const FEW = MESSAGES < 3; exempt messages when FEW;")
+    [result] = run_json("check", tmp_path / "a.ring", "-DMESSAGES=any", status=0)
+    assert result["claims"] == ["For some MESSAGES below 3: Never owes stream messages."]
 
 
 def test_a_violation_of_another_length_is_not_the_jobs(tmp_path):

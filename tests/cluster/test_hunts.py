@@ -1,4 +1,6 @@
 """A large job's smaller sizes and random runs, on a cluster."""
+import json
+
 import pytest
 from dashboard_page import Dashboard
 from local_cluster import ROOT, eventually
@@ -27,7 +29,9 @@ def test_a_group_gives_the_trace_of_one_thread(cluster, tmp_path):
            "-DFAULTS=2", "-DBUG=TWO_FULL", "--trace=first"]
     [found] = cluster.jobs("submit", *job, "--workers=3", "--wait")
     cluster.run("trace", found["job"], "--trace-out", tmp_path / "group")
-    assert cluster.run("check", *job, "--workers=1", "--trace-out", tmp_path / "thread").returncode == 1
+    alone = cluster.run("check", *job, "--workers=1", "--json", "--trace-out", tmp_path / "thread")
+    assert alone.returncode == 1
+    assert found["smaller_sizes"] == json.loads(alone.stdout)["smaller_sizes"]
     assert (tmp_path / "group").read_bytes() == (tmp_path / "thread").read_bytes()
 
 

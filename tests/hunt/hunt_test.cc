@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "base/memory_limit.h"
 #include "compiler/compile.h"
 #include "hunt/simulate.h"
 #include "reference/merged/merged.h"
@@ -58,6 +61,38 @@ TEST(Hunt, AFindIsAtHandBeforeItIsNews) {
     ASSERT_FALSE(hunt.finish(outcome));
   EXPECT_FALSE(hunt.take_news());
   EXPECT_EQ(replayed(late_write(), hunt.found().value()).violation.kind, hunt.found().value().kind);
+}
+
+#ifndef RINGCHECK_SANITIZED
+// Exits with 0 if the runs take no memory while there is none, and then come to the same.
+[[noreturn]] void hunt_in_a_full_process() {
+  const SearchOutcome cut{.cause = Cause::kStateLimit, .states = 1'000'000};
+  const auto model = compile(late_write());
+  TickingClock clock(1000);
+  Hunt free(model, {}, clock);
+  const std::vector<StepId> path = finished(free, cut).violation.value().path;
+  Hunt cramped(model, {}, clock);
+  limit_memory(4 * kLeastMemoryLimitBytes);
+  std::deque<MemoryClaim> taken;
+  while (taken.emplace_back(1 << 20, 0)) {
+  }
+  for (int turn = 0; turn < 5000; ++turn) cramped.work(cut.states);
+  if (cramped.found()) std::_Exit(1);
+  taken.clear();
+  std::_Exit(finished(cramped, cut).violation.value().path == path ? 0 : 2);
+}
+
+TEST(Hunt, RunsThatAreRefusedMemoryWaitForIt) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(hunt_in_a_full_process(), testing::ExitedWithCode(0), "");
+}
+#endif
+
+// The way out of each of its quiet states is the whole rest of the run.
+TEST(RandomRuns, JudgingHangsLeavesThemTheirShareOfTheWork) {
+  const auto model = compile(program_of(R"(fabric { } host a { } host b { mem x: bool; } qp q: a <-> b;
+      process p on a { for (n in 1..3000) { write(q, b.x, n % 2); poll(q); } })"));
+  EXPECT_GT(simulate(*model, {.work = 200'000'000}).runs.steps, 500'000);
 }
 
 class Litmus : public testing::TestWithParam<Expectation> {};

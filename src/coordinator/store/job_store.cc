@@ -569,7 +569,7 @@ bool JobStore::end_unreadable(JobId job, uint32_t token) {
 }
 
 void JobStore::save_early_trace(JobId job, const JobResult& result, uint32_t token) {
-  const json violation = parse_result(result.json).at("violation");
+  const json violation = early_violation(parse_result(result.json));
   BlobBatch batch;
   const EarlyTrace early{job, static_cast<uint32_t>(result.gist.violation_depth),
                          batch.add(json_line(violation)), batch.add(result.trace)};

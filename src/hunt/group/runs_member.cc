@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/failed_check.h"
+#include "base/memory_limit.h"
 #include "compiler/profile/counted_levels.h"
 
 namespace ringcheck::hunt {
@@ -25,6 +26,8 @@ constexpr uint64_t kShrinkingSeeds = 4;  // A find is shrunk for the work of so 
 constexpr double kWorkOfASecond = 1e9;
 constexpr double kLeastSecondsOfAMember = 4;  // It has to compile first.
 constexpr double kMembersOfASecond = 8;  // Most bugs show in the first seeds, so a group grows by and by.
+constexpr uint64_t kWaitForMemoryUs = 100'000;
+constexpr uint32_t kMostRefusals = 6;  // Of one seed. Then the job does without further runs.
 constexpr size_t kMostLetters = 4096;
 
 }  // namespace
@@ -83,6 +86,7 @@ std::optional<Tally> RunsMember::advance() {
   const Model& model = model_->for_runs();
   Tally tally{.first = seed_.value(), .end = *seed_ + 1, .ends_hunt = true};
   try {
+    const Refusable refusable;
     if (model.initial_violation()) return tally;
     if (tally.first == 0) {
       tally.ends_hunt = count_levels(model, {.work = work_of_a_seed_}).is_whole;
@@ -99,6 +103,11 @@ std::optional<Tally> RunsMember::advance() {
     const bool goes_on = simulator_->work() && (shrinks_ || !simulator_->is_shrinking());
     own_work_ += simulator_->work_done() - before;
     if (goes_on) return {};
+  } catch (const std::bad_alloc&) {
+    // Searches make room for what was refused, and the seed then comes to the same.
+    simulator_.reset();
+    waits_until_us_ = environment_.clock->now_us() + (kWaitForMemoryUs << refusals_);
+    return ++refusals_ < kMostRefusals ? std::nullopt : std::optional(tally);
   } catch (const InputError&) {
     return tally;  // A step passes a limit of the language. The search will say so, if it gets that far.
   } catch (const FailedCheck& error) {
@@ -140,9 +149,10 @@ bool RunsMember::work() {
     send(assignment_.leader, {.last = last_});
     asks_at_us_ = now_us + config_.tuning.probe_after_us;
   }
-  if (!seed_ || outcome_) return false;
+  if (!seed_ || outcome_ || now_us < waits_until_us_) return false;
   if (std::optional<Tally> tally = advance()) {
     last_ = *std::move(tally);
+    refusals_ = 0;
     seeds_.take(last_);
     begin({});
     asks_at_us_ = 0;

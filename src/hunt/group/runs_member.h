@@ -62,6 +62,8 @@ class RunsMember final : public SearchMember {
   std::optional<Simulator> simulator_;
   Tally last_;
   uint64_t asks_at_us_ = 0;
+  uint32_t refusals_ = 0;  // Of memory.
+  uint64_t waits_until_us_ = 0;
   std::optional<std::pair<uint64_t, FoundViolation>> found_;  // The lowest seed that it has shrunk.
 
   uint64_t own_work_ = 0;

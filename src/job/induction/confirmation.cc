@@ -83,7 +83,8 @@ class Confirmation {
     confirmed_.length = {.parameter = length_name(job_),
                          .from = progress.first_length.value_or(least_length(job_)),
                          .assumptions = progress.assumed,
-                         .short_points = progress.short_points};
+                         .short_points = progress.short_points,
+                         .claims = progress.claims};
     return true;
   }
 

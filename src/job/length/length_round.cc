@@ -152,6 +152,7 @@ class LengthRound final : public Round {
     }
     length.assumptions = progress.assumed;
     length.short_points = progress.short_points;
+    length.claims = progress.claims;
     return verdict;
   }
 

@@ -1,5 +1,7 @@
 #include "job/length/plan.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -7,6 +9,7 @@
 #include "job/parts/sum.h"
 #include "language/length/length.h"
 #include "language/sequences.h"
+#include "report/claims.h"
 #include "report/model_limits.h"
 
 namespace ringcheck {
@@ -90,6 +93,13 @@ void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& out
   if (*progress_.length < least_length(program_)) {
     for (const std::string& phrase : model_limits(fixed)) {
       if (std::ranges::count(progress_.assumed, phrase) == 0) progress_.assumed.push_back(phrase);
+    }
+    const std::vector<std::string> general = claims_of(program_);
+    for (const std::string& claim : claims_of(fixed)) {
+      const std::string own =
+          fmt::format("For some {} below {}: {}", length_name(program_), least_length(program_), claim);
+      if (std::ranges::count(general, claim) == 0 && std::ranges::count(progress_.claims, own) == 0)
+        progress_.claims.push_back(own);
     }
     add_short_points(fixed, outcome.coverage, program_, progress_.short_points);
     std::vector<uint8_t> unknown(fixed.points.count);

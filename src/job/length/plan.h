@@ -30,7 +30,8 @@ struct LengthProgress {
   std::vector<uint8_t> unknown;      // or may have left out.
   std::vector<std::string> assumed;  // What the model assumes of the short ones, whose code the forms lack.
   std::vector<ShortPoint> short_points;
-  std::string held;  // Why one of them is undecided, if runs were left out there.
+  std::vector<std::string> claims;  // Those of short ones that the forms lack.
+  std::string held;                 // Why one of them is undecided, if runs were left out there.
 
   std::optional<SearchOutcome> proof;  // Of the parts before `part`.
   std::optional<SearchOutcome> alarm;  // The latest, unless that part has been proved since.

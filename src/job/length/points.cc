@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "compiler/compile.h"
 #include "hunt/simulate.h"
+#include "job/final_progress.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 
@@ -78,7 +79,9 @@ void add_short_points(const Program& fixed, std::span<const uint8_t> reached, co
   }
 }
 
-std::vector<uint8_t> sample_points(const Program& program, const Program& fixed) {
+namespace {
+
+std::vector<uint8_t> points_of_runs(const Program& program, const Program& fixed) {
   const Simulation runs = simulate(*compile(fixed), {}, [](const hunt::RunCounts& so_far, bool) {
     return so_far.steps + so_far.started >= kSampledSteps;
   });
@@ -87,13 +90,15 @@ std::vector<uint8_t> sample_points(const Program& program, const Program& fixed)
   return flags;
 }
 
+}  // namespace
+
 std::vector<uint8_t> sample_points(const Program& program, uint32_t depth) {
   std::vector<uint8_t> flags(program.points.count);
   const auto is_reached = [&](const Points::Goal& goal) { return flags[goal.point] != 0; };
   const int64_t telling = telling_length(program);
   for (const int64_t length : {telling + depth, 2 * telling, telling, least_length(program)}) {
     try {
-      std::ranges::transform(sample_points(program, build_program(at_length(program, length))), flags,
+      std::ranges::transform(points_of_runs(program, build_program(at_length(program, length))), flags,
                              flags.begin(), std::bit_or());
     } catch (const InputError&) {
       continue;  // The variant does not have that length.
@@ -101,6 +106,39 @@ std::vector<uint8_t> sample_points(const Program& program, uint32_t depth) {
     if (std::ranges::all_of(program.points.goals, is_reached)) break;
   }
   return flags;
+}
+
+// Random runs keep their paths, and so end long before the last message. Plain walks do not.
+std::vector<uint32_t> seek_covers(const Program& program, const Program& fixed,
+                                  std::vector<uint32_t> covers) {
+  constexpr uint64_t kWorkOfRuns = 2'000'000'000;
+  constexpr uint64_t kMostMessagesToWalk = 100'000'000;
+  constexpr uint64_t kStepsOfAMessage = 100;
+  constexpr uint64_t kMostIdleSteps = 32;
+  constexpr uint64_t kWalks = 3;
+  const auto model = compile(fixed);
+  const auto has_all = [&](std::span<const uint8_t> reached) {
+    std::vector<uint8_t> flags(program.points.count);
+    add_points(fixed, reached, program, flags);
+    std::erase_if(covers, [&](uint32_t cover) { return flags[program.points.goals[cover].point] != 0; });
+    return covers.empty();
+  };
+  for (const uint64_t work : {kWorkOfRuns / 100, kWorkOfRuns}) {
+    if (has_all(simulate(*model, {.work = work}).outcome.coverage)) return {};
+  }
+  const uint64_t messages = final_progress(fixed);
+  if (messages > kMostMessagesToWalk) return covers;
+  model->for_runs().optimise();
+  hunt::Runner runner(*model);
+  for (uint64_t seed = 0; seed < kWalks && !has_all(runner.coverage()); ++seed) {
+    walking::Walk walk = runner.walker.start(runner.start(), seed);
+    for (uint64_t steps = 0; steps < kStepsOfAMessage * messages && walk.idle <= kMostIdleSteps; ++steps) {
+      const walking::Move move = runner.walker.step(walk, false);
+      if (move.step == 0 || move.violation) break;
+    }
+  }
+  has_all(runner.coverage());
+  return covers;
 }
 
 }  // namespace ringcheck

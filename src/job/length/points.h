@@ -20,7 +20,8 @@ void add_short_points(const Program& fixed, std::span<const uint8_t> reached, co
 // The points that a fixed number of random runs reach, at a few lengths that suit a proof of that depth. It
 // generates code, so it belongs in a child process.
 std::vector<uint8_t> sample_points(const Program& program, uint32_t depth);
-// Likewise, at the length of `fixed` alone.
-std::vector<uint8_t> sample_points(const Program& program, const Program& fixed);
+
+// Those of these covers of `program` that no run of `fixed` was seen to reach. It can take a minute.
+std::vector<uint32_t> seek_covers(const Program& program, const Program& fixed, std::vector<uint32_t> covers);
 
 }  // namespace ringcheck

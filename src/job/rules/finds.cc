@@ -47,6 +47,7 @@ std::optional<Replayed> Turn::keep(const Search& searched, SearchOutcome found) 
   next.kept = {found, next.room.raised, next.caution, searched.compile.reductions};
   next.kept->outcome.first_levels.clear();
   shown = stage.violated(std::move(found), std::move(replayed));
+  shown->survey = next.survey;
   return {};
 }
 

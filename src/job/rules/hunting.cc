@@ -144,11 +144,17 @@ bool needs_survey(const Stage& stage) {
 }
 
 void survey_smaller_sizes(Turn& turn) {
-  Survey& survey = turn.next.survey.emplace(turn.errands.survey(turn.stage.job->variant));
+  Survey& survey = turn.next.survey.emplace();
+  const Errands& errands = turn.errands;
+  if (const auto failure = errands.failure_of([&] { survey = errands.survey(turn.stage.job->variant); }))
+    note_untried(turn.next, "smaller sizes", *failure);
   survey.is_out_of_reach = survey.states / kErrorOfEstimates > turn.stage.options.limits.max_states;
-  if (!survey.violation) return;
-  if (std::optional<LiftedRun> lifted = std::exchange(survey.violation->lifted, {}))
-    try_lifted(turn, survey.violation->kind, *std::move(lifted));
+  std::optional<LiftedRun> lifted =
+      survey.violation ? std::exchange(survey.violation->lifted, {}) : std::nullopt;
+  if (!lifted) return;
+  const ViolationKind kind = survey.violation->kind;
+  if (const auto failure = errands.failure_of([&] { try_lifted(turn, kind, *std::move(lifted)); }))
+    note_untried(turn.next, "the run of those sizes at yours", *failure);
 }
 
 bool needs_hunt(const Stage& stage) { return is_turn_of_hunt(stage, 0) && first_allowance(stage) != 0; }
@@ -181,6 +187,7 @@ void leave_fixed_length(Turn& turn) {
   const Facts& facts = turn.stage.facts;
   turn.next = wire::decode<Facts>(facts.fixed.value().before).value();
   turn.next.survey_of_fixed = facts.survey.value_or(Survey());
+  std::ranges::copy(facts.untried, std::back_inserter(turn.next.untried));
 }
 
 // The room that a hunt takes is the job's only if a violation stands with it.

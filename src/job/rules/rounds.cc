@@ -1,6 +1,7 @@
 // The rules for the end of a round, and for a `safe`.
 #include <fmt/core.h>
 
+#include "job/induction/copies.h"
 #include "job/larger_bounds.h"
 #include "job/rules/turn.h"
 #include "job/second_search.h"
@@ -88,6 +89,9 @@ Move take_last_resort(Turn& turn) {
          .phase = Facts::Phase::kLastResort,
          .caution = {.pauses = now.caution.pauses, .every_step = now.caution.every_step},
          .wrap = now.wrap,
+         .survey = now.survey,
+         .untried = now.untried,
+         .induction = now.induction,
          .too_large = {.cause = large.cause,
                        .reason = fmt::format("{} with {}", large.reason, with_values_of("", now.room.raised)),
                        .states = large.states,
@@ -138,8 +142,19 @@ Move search_second_time(Turn& turn) {
 
 Move look_past_stated_bounds(Turn& turn) {
   JobVerdict& safe = turn.verdict.value();
-  if (!turn.speaks_for_larger || turn.chosen) return Move::kPass;
-  safe.larger = try_larger_bounds(*turn.stage.job, safe, turn.errands);
+  if (turn.chosen) return Move::kPass;
+  if (turn.speaks_for_larger) safe.larger = try_larger_bounds(*turn.stage.job, safe, turn.errands);
+  // Forms can only clear a bound. A violation needs a length, which is the job's own if it has one.
+  const bool is_cleared = !safe.larger.empty() && std::ranges::all_of(safe.larger, &LargerSearch::clears);
+  if (has_any_length(*turn.stage.job) && !is_cleared && !waits_of(*safe.program, safe.reached()).empty()) {
+    const std::optional<Program> fixed = with_fixed_length(*turn.stage.submitted);
+    for (LargerSearch& found :
+         fixed ? try_larger_bounds(*fixed, safe, turn.errands) : std::vector<LargerSearch>()) {
+      if (found.verdict != Verdict::kViolation) continue;
+      std::erase_if(safe.larger, [&](const LargerSearch& other) { return other.settings == found.settings; });
+      safe.larger.push_back(std::move(found));
+    }
+  }
   // Those searches see no cycles.
   std::erase_if(safe.larger, [&](const LargerSearch& larger) {
     return safe.cycle_states && larger.verdict == Verdict::kSafe;

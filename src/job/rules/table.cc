@@ -32,6 +32,7 @@ struct Rule {
 // clang-format off
 constexpr auto kRules = std::to_array<Rule>({
     //                                     What the outcome left open -> the search that closes it.
+    {kOutcome, leave_failed_try},       // A try lacked room, or passed a limit -> the job without it.
     {kOutcome, end_hunt},               // Random runs have ended -> the search that they came before.
     {kOutcome, leave_any_length},       // Some other length has a violation -> the job's own.
     {kOutcome, end_if_stopped},         // A limit on time, a cancel -> none, but a find is replayed.
@@ -125,10 +126,12 @@ std::shared_ptr<const Stage> prepared(std::shared_ptr<const Stage> stage, Turn& 
         std::ranges::find_if(kPreparations, [&](const Preparation& each) { return each.is_due(*stage); });
     if (due == kPreparations.end()) break;
     Turn own(*stage, {}, turn.errands);
-    if (due->name.empty() || due->name == alone) {
-      due->make(own);
-    } else {
+    if (!due->name.empty() && due->name != alone) {
       own.next.alone = due->name;
+    } else if (!stage->facts.is_in_try()) {
+      due->make(own);
+    } else if (const auto failure = turn.errands.failure_of([&] { due->make(own); })) {
+      own.next = without_try(stage->facts, *failure);
     }
     if (own.verdict) {
       turn.verdict = stage->concluded(*std::move(own.verdict));

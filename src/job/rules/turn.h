@@ -32,6 +32,7 @@ struct Turn {
   SearchOutcome outcome;
   const ReferenceResult* reference = nullptr;  // It stands for the outcome, if the user chose that checker.
   bool is_stopped = false;                     // From outside, so no further search may follow.
+  bool has_failed = false;                     // The try that was due has, so there is no outcome.
   bool is_alone = false;                       // A rule may search for long.
   bool has_numbers = false;                    // The outcome is that of the search with sequence numbers,
   bool was_brief = false;                      // and that was cut short to show a violation soon.
@@ -110,6 +111,11 @@ Move look_past_stated_bounds(Turn& turn);
 // chosen.cc
 Move judge_reference(Turn& turn);
 Move go_on_with_usual_steps(Turn& turn, std::optional<JobVerdict> verdict);
+
+// tries.cc
+void note_untried(Facts& facts, std::string_view what, std::string_view why);
+Facts without_try(Facts facts, std::string_view why);  // They must be in one.
+Move leave_failed_try(Turn& turn);
 
 // wraps.cc
 bool needs_near_wrap(const Stage& stage);

@@ -20,7 +20,7 @@ Move decide_wraps(Turn& turn) {
   JobVerdict& safe = turn.verdict.value();
   const Wrap& wrap = turn.stage.facts.wrap;
   if (!safe.is(Verdict::kSafe) ||
-      (!wrap.is_owed && (!wrap.tried.lacks_states || has_own_wraps(safe, wrap.tried))))
+      (!wrap.is_owed && (!wrap.tried.is_worth_repeating || has_own_wraps(safe, wrap.tried))))
     return Move::kPass;
   if (!turn.is_alone) return Move::kAlone;
   const uint64_t states = std::min(kGrowthOfACopy * std::max(safe.outcome.states, kStatesOfFirstTry),

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "compiler/compile.h"
 #include "compiler/pull/spell_out.h"
+#include "hunt/simulate.h"
 #include "merge/action.h"
 #include "merge/lanes.h"
 #include "reference/merged/merged.h"
@@ -61,6 +63,14 @@ std::optional<LiftedRun> lift(const Program& written, const Program& copy, Reduc
     if (!same) return {};
     step = step - arm + *same;
   }
+  if (found.kind != ViolationKind::kStuck) return lifted;
+  // The hang is a guess, and the replay would search without end for a way out of it.
+  const std::shared_ptr<const Model> model = compile(with_bounds(written, lifted.room), {reductions});
+  if (model->initial_violation()) return {};
+  hunt::Runner runner(*model);
+  std::optional<std::vector<StepId>> path = path_to_hang(runner, std::move(lifted.path), 0);
+  if (!path) return {};
+  lifted.path = *std::move(path);
   return lifted;
 }
 

@@ -120,15 +120,20 @@ class Surveyor {
 
   Survey survey() && {
     auto untried = std::span<const SmallerSizes>(copies_);
-    for (size_t tries = 0; tries < kMostCopiesTried && !untried.empty(); ++tries) {
+    for (size_t tries = 0; tries < kMostCopiesTried && !untried.empty();) {
       const std::optional<size_t> next = states_.empty() ? 0 : next_of(untried);
-      if (!next || !search(untried[*next])) break;
+      if (!next) break;
+      const std::optional<Program> copy = program_at_sizes(written_, untried[*next].sizes);
+      if (copy && !search(untried[*next], *copy)) break;
+      tries += copy ? 1 : 0;
       untried = untried.subspan(*next + 1);
     }
-    if (states_.empty()) return std::move(survey_);
-    survey_.states = std::max(estimate(), least_states_);
-    survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
-    if (!survey_.violation && survey_.states > kStatesWorthAHint && copies_.front().repeats > kLapsWorthAHint)
+    if (!states_.empty()) {
+      survey_.states = std::max(estimate(), least_states_);
+      survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
+    }
+    const bool is_small = !states_.empty() && !survey_.violation && survey_.states <= kStatesWorthAHint;
+    if (!is_small && !copies_.empty() && copies_.front().repeats > kLapsWorthAHint)
       survey_.length = length_that_may_be_any(written_, copies_.back().sizes);
     return std::move(survey_);
   }
@@ -171,18 +176,16 @@ class Surveyor {
   }
 
   // Gives false if no larger copy is worth a try.
-  bool search(const SmallerSizes& smaller) {
-    const std::optional<Program> copy = program_at_sizes(written_, smaller.sizes);
-    if (!copy) return true;
+  bool search(const SmallerSizes& smaller, const Program& copy) {
     const bool is_first = states_.empty();
     const CountedCopy counted = count_copy(
-        *copy, smaller.sizes,
+        copy, smaller.sizes,
         is_first
             ? kWorkOfFirstCopy
             : static_cast<uint64_t>(std::min<double>(kWorkOfAllCopies, kSlack * work_at(smaller.scale))));
     const CountedLevels& levels = counted.levels;
     if (levels.has_finding || (is_first && !levels.is_whole && smaller.scale <= -kShrinkingForRuns))
-      survey_.violation = violation_in(*copy, smaller.sizes, levels, &written_);
+      survey_.violation = violation_in(copy, smaller.sizes, levels, &written_);
     work_ += levels.work + kWorkOfACompile;
     if (survey_.violation && is_accident(smaller)) {
       survey_.violation.reset();

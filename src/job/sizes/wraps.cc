@@ -189,7 +189,7 @@ class WrapTrial {
     }
     if (std::optional<SmallerViolation> found = violation_of_runs(*copy, sizes)) return {std::move(found)};
     return {.undecided = fmt::format("with {}, {}", options_of_sizes(sizes), verdict.outcome.reason),
-            .lacks_states = verdict.outcome.cause == Cause::kStateLimit};
+            .is_worth_repeating = verdict.outcome.cause == Cause::kStateLimit};
   }
 
   // It goes a whole lap beyond the last wrap.
@@ -252,7 +252,7 @@ WrapTry try_wraps(const Program& job, uint64_t max_states) try {
   WrapTry small = WrapTrial(copies, smaller.value_or(copies.own()), max_states).make();
   if (!smaller || small.violation) return small;
   WrapTry own = WrapTrial(copies, copies.own(), small.is_safe() ? kStatesOfALook : max_states).make();
-  own.lacks_states |= small.lacks_states;
+  own.is_worth_repeating |= small.is_worth_repeating;
   return small.is_safe() && !own.violation ? small : own;
 } catch (const InputError& error) {
   return {.undecided = error.what()};

@@ -11,8 +11,8 @@ struct JobVerdict;
 // With neither of the first two, they survive it.
 struct WrapTry {
   std::optional<SmallerViolation> violation;
-  std::string undecided;      // Why, as a clause.
-  bool lacks_states = false;  // More may decide it.
+  std::string undecided;            // Why, as a clause.
+  bool is_worth_repeating = false;  // It lacked states, or its process failed.
 
   bool is_safe() const { return !violation && undecided.empty(); }
 };
