@@ -23,7 +23,6 @@ class Shrinker {
 
   // Many tries in a row have gained nothing, or one has passed a limit of the language.
   bool ended() const;
-  ViolationKind kind() const { return best_.kind; }
   size_t depth() const { return best_.path.size(); }
   FoundViolation violation() const { return {best_.kind, static_cast<uint32_t>(depth()), best_.path, false}; }
 

@@ -24,8 +24,7 @@ class Simulator {
   bool work();
 
   bool is_shrinking() const { return shrinker_.has_value(); }
-  ViolationKind kind() const { return shrinker_.value().kind(); }  // Of what it shrinks.
-  uint64_t work_done() const { return runner_.work(); }            // As Expansion::work.
+  uint64_t work_done() const { return runner_.work(); }  // As Expansion::work.
   const hunt::RunCounts& counts() const { return runs_.counts(); }
   Simulation so_far() const;
 

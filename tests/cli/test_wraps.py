@@ -173,6 +173,11 @@ def test_a_counter_of_62_bits_never_wraps(tmp_path):
     run("check", file, status=0)
 
 
+def test_a_trace_of_fabric_7_keeps_its_own_meaning_of_the_wrap():
+    done = run("replay", ROOT / "tests/cli/near-wrap-of-fabric-7.trace", status=1)
+    assert "with tail = 1, taken = 0" in one_line(done.stdout).replace("w.", "")
+
+
 def test_the_wrap_is_a_small_number(tmp_path):
     assert "from 1 to 65535" in run("check", ring(tmp_path), "-Dfabric.wrap=0", status=2).stderr
 

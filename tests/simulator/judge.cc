@@ -24,6 +24,8 @@ bool mentions(std::string_view text, std::string_view part) {
 bool is_finding_of(const Specimen& specimen, const std::string& finding) {
   return std::ranges::any_of(specimen.searches, [&](const Search& search) {
     const std::optional<FoundViolation>& right = search.outcome.violation;
+    // Until a hunt has shrunk its lowest failing seed, it knows neither the kind nor the depth.
+    if (search.limits.work_of_runs != 0 && right && finding == "random runs found a violation") return true;
     return search.limits.traces && right && mentions(finding, name_of(right->kind)) &&
            finding.ends_with(fmt::format(" depth {}", right->depth));
   });

@@ -1,7 +1,5 @@
 #include "hunt/group/runs_member.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -28,6 +26,8 @@ constexpr double kLeastSecondsOfAMember = 4;  // It has to compile first.
 constexpr double kMembersOfASecond = 8;  // Most bugs show in the first seeds, so a group grows by and by.
 constexpr uint64_t kWaitForMemoryUs = 100'000;
 constexpr uint32_t kMostRefusals = 6;  // Of one seed. Then the job does without further runs.
+// A lower seed, or the shrinking, may yet give another kind.
+constexpr const char* kFinding = "random runs found a violation";
 constexpr size_t kMostLetters = 4096;
 
 }  // namespace
@@ -123,8 +123,7 @@ std::optional<Tally> RunsMember::advance() {
                                 simulator_->counts().started * work_of_a_seed_ / kRunsOfASeed),
                .runs = simulator_->counts().started,
                .coverage = std::move(made.coverage),
-               .fails = made.violation.has_value(),
-               .kind = made.violation ? made.violation->kind : ViolationKind()};
+               .fails = made.violation.has_value()};
 }
 
 void RunsMember::lead() {
@@ -161,10 +160,8 @@ bool RunsMember::work() {
   return true;
 }
 
-std::optional<ViolationKind> RunsMember::kind_met() const {
-  if (simulator_ && simulator_->is_shrinking()) return simulator_->kind();
-  const std::optional<uint64_t> failing = seeds_.lowest_failing();
-  return failing && !seeds_.has_ended() ? std::optional(seeds_.kind_of(*failing)) : std::nullopt;
+bool RunsMember::has_find() const {
+  return !seeds_.has_ended() && (seeds_.lowest_failing() || (simulator_ && simulator_->is_shrinking()));
 }
 
 // Members come and go without a stop, and a closed seed counts as a level.
@@ -186,8 +183,7 @@ MemberStatus RunsMember::status() const {
                                   status.ahead_s / kLeastSecondsOfAMember,
                                   static_cast<double>(closed.work) / kWorkOfASecond * kMembersOfASecond));
   status.released = assignment_.leaving;
-  if (const std::optional<ViolationKind> kind = kind_met())
-    status.finding = fmt::format("random runs found a violation ({})", name_of(*kind));
+  if (has_find()) status.finding = kFinding;
   if (leads()) {
     const std::string bytes = wire::encode(closed);
     status.walk.assign(bytes.begin(), bytes.end());
@@ -211,8 +207,8 @@ SearchOutcome RunsMember::outcome_so_far(std::string reason, Cause cause) const 
   if (outcome.violation) {
     outcome.verdict = Verdict::kViolation;
     outcome.violation->is_of_runs = true;
-  } else if (kind_met()) {
-    outcome.reason += "; " + status().finding;
+  } else if (has_find()) {
+    outcome.reason += std::string("; ") + kFinding;
   }
   return outcome;
 }

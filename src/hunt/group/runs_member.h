@@ -44,7 +44,7 @@ class RunsMember final : public SearchMember {
   void send(MemberId to, Letter letter);
   void take_letters();
   void lead();
-  std::optional<ViolationKind> kind_met() const;
+  bool has_find() const;
   void begin(std::optional<uint64_t> seed);
   std::optional<Tally> advance();
 

@@ -10,7 +10,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/violation.h"
 #include "search/environment.h"
 
 namespace ringcheck::hunt {
@@ -23,8 +22,7 @@ struct Tally {
   uint64_t runs = 0;
   std::vector<uint8_t> coverage;
   bool fails = false;
-  ViolationKind kind = ViolationKind::kAssertion;  // If it does.
-  bool ends_hunt = false;                          // A search will tell more than further runs.
+  bool ends_hunt = false;  // A search will tell more than further runs.
 };
 
 class Seeds {
@@ -42,7 +40,6 @@ class Seeds {
   const Tally& closed() const { return closed_; }
   bool has_ended() const { return closed_.ends_hunt || closed_.work >= allowance_; }
   std::optional<uint64_t> lowest_failing() const;
-  ViolationKind kind_of(uint64_t failing) const { return waiting_.at(failing).kind; }
   uint64_t work_left() const { return has_ended() || lowest_failing() ? 0 : allowance_ - closed_.work; }
 
  private:

@@ -187,7 +187,7 @@ void start_near_wraps(Program& program) {
   const std::optional<int64_t> wrap = small_number_of(program.variant, kWrapDefine);
   if (!wrap) return;
   constexpr uint32_t kLastFabricWithOldWraps = 7;
-  if (program.variant.fabric <= std::min(kLastFabricWithOldWraps, kFabricVersion - 1)) {
+  if (program.variant.fabric <= kLastFabricWithOldWraps) {
     start_near_old_wraps(program, *wrap);
   } else {
     MovedStart(program, *wrap).apply();
