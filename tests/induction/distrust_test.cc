@@ -75,7 +75,7 @@ TEST_P(Part, RunsOfRandomVariantsAreMapped) {
 }
 
 TEST_P(Part, EveryOutcomeOfARaceIsMapped) {
-  share(120, [&](uint64_t seed) { map_every_outcome(random_race(seed), trials_); });
+  share(160, [&](uint64_t seed) { map_every_outcome(random_race(seed), trials_); });
   EXPECT_GE(trials_.whole, 15);
 }
 

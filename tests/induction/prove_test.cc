@@ -257,6 +257,20 @@ TEST(Induction, RefusesACallThatOnlyALateReceiveHides) {
               HasSubstr("a call that another thread sees only behind stores"));
 }
 
+TEST(Induction, RefusesWhatStraysAndOrphansCanChange) {
+  const auto why_not = [](const std::string& steps) {
+    return prove_text(
+               "fabric { loss = 1; } host a { mem got: 0..1; } host b { mem x: 0..1; mem y: 0..1; } "
+               "region r on b { x } qp q: a <-> b; process owner on b { revoke(r); } "
+               "process p on a { " +
+               steps + " }")
+        .why;
+  };
+  EXPECT_THAT(why_not("write(q, b.y, 1); close(q); got = drained(q);"), HasSubstr("`drained`"));
+  EXPECT_THAT(why_not("read(q, b.x, got); fetch_add(q, b.y, 1, got);"), HasSubstr("an atomic beside reads"));
+  EXPECT_EQ(why_not("write(q, b.y, 1); close(q); await (drained(q));"), "");
+}
+
 // One move has 256^4 sequences of choices.
 TEST(Induction, GivesUpARunWhoseMappingHasTooManyChoices) {
   const Program program = build_program({{{"test.ring", R"(fabric { } host a { mem sum: 0..1020; }

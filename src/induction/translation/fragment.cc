@@ -2,7 +2,10 @@
 // compile until somebody has said what it means to a proof. If in doubt, refuse it.
 #include "induction/translation/fragment.h"
 
+#include <functional>
+
 #include "induction/logic/unproved.h"
+#include "language/failures.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
 #include "language/shared_calls.h"
@@ -73,6 +76,10 @@ void admit(const Program& program, const Instruction& at) {
   const auto& [ids, pick_index, completion_queue] = pick;
   modelled(pick_index, completion_queue);
   refuse_if(which_variable != kNone && code != Code::kPoll, "timers");
+  // The denial of an orphaned read drops the atomics that were accepted behind it.
+  refuse_if(code == Code::kPost && is_atomic(post.verb) &&
+                std::ranges::any_of(ids, std::bind_front(leaves_orphans, std::cref(program))),
+            "an atomic beside reads of a region");
   for (const EndId end : code == Code::kHasRoom ? ids : std::vector<EndId>()) {
     refuse_if(!program.queue_pair_of(end).states_depth, "`has_room` where `depth` is not stated");
   }
@@ -107,7 +114,9 @@ void admit(const QueuePair& pair) {
   modelled(path, reliable, depth, states_depth, notices, states_notices, overflows, frees_on_ack,
            ordered_atomics, ordered_landing, completions, receives, own_receives, rnr_fails);
   unbounded(unplaced, states_unplaced, stale_requests, states_stale);
-  immaterial(name, path_number, copies, signaled, reuses, lends, strays, flush_bits);
+  immaterial(name, path_number, copies, signaled, reuses, lends, flush_bits);
+  refuse_if(std::ranges::any_of(strays, &Strays::are_kept),
+            "a `drained` that is not only waited for, or `reset`");
   refuse_if(hosts[0] == hosts[1], "a loopback");
   refuse_if(added_posts != 0 || late_receives, "a bound that a job has raised");
   refuse_if(early_notice, "`notice = early`");
