@@ -13,7 +13,7 @@ from first_release import pack, unpack_sources, write_traces
 from local_cluster import LocalCluster, eventually
 
 COMMITS = {"0.2.0": "ca0b5b5", "0.3.0": "af48316", "0.4.0": "1a7056a", "0.5.0": "0747c0e",
-           "0.6.0": "7cdb8e01"}
+           "0.6.0": "7cdb8e01", "0.7.0": "3889c301"}
 PORT = 29450
 
 # Random runs meet the violation at once, and a search would need 60 ** 6 states.
