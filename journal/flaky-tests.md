@@ -76,3 +76,37 @@ At a load of 200 the two tests of `test_checkpoints.py` waited 239 s and 179 s o
 
 No test ran more than a few times, so these runs cannot show a rate of 1 in 30. Some tests still order events by a sleep, since a node shows nothing to wait for: `test_vouching.py` gives a worker 1 to 1.5 s to hear from the coordinators.
 The pause of 12 s in `test_absences.py` has 0.6 s to spare, which is the promise that it tests. All fault tests have limits by the clock, so a machine that is several times slower will fail some.
+
+## A second look
+
+CI then refused another sound commit, on `test_a_job_goes_on_after_every_node_is_killed`. A tester (a model) had meanwhile traced that and nine more kinds.
+
+| cause | change |
+|---|---|
+| The test counted "a member was lost" in the logs. A new leader that never had a plan gives another reason, so the count stayed short for ever. | It waits until the API has counted the loss and the states have risen twice. A new test keeps the kills back to back, and demands the exact count and four recoveries. |
+| A proof's view is still its hunt's until it has states. | The wait asks for states too, and tells a proof from induction and from the try of `any`. |
+| Ports were picked by hand, and the guard saw only equal ones, not ranges. | Each file is dealt 120. The guard is gone. |
+| A dozen kinds of node, and all of the campaign's, still shared CI's session. | One function starts them. |
+| One failure left jobs running in a shared cluster. | The next test gets new fixtures. The failure shows the jobs, the workers and the ends of the logs. |
+| A night ends at noon. The tests of two zones had their own noon, at midnight in UTC. | All zones are chosen so that no noon comes within two hours. |
+| Four sleeps stood for a write of etcd. | They force that write. |
+| Three tests of sick workers raced a search of seconds. | A process of its own strikes when the search begins. That narrows the race, and does not end it. |
+| The pause of 12 s has 0.6 s to spare. | It runs with the other promises of time. Its limits are the same, but the other tests no longer load it. |
+
+**The campaign did not see a failed audit**, unless its words were on a list. The scheduler now lists each, and the campaign excuses only those of a job on a worker whose bits it flipped.
+With `cells-nothing-filed-again` planted, it gave every right answer, and failed that check for both jobs that it had struck.
+
+**A second reader** (a model) ruled all else as strict, and found two faults in my first version. The test with quick kills asked for one recovery, not four. And the wait compared with the highest count so far, so each loss moved the job on, and a fast machine could have ended it.
+No test now shows that four *quick* losses lead to a checkpoint. A leader that dies with its plan unsent takes its count of losses with it, so that is not certain.
+
+**Not built: holding a job where a fault should strike.** A member that stops working is suspected by its peers, and taken for stalled or slow by the scheduler. So a hold would have to reach into three engines and the scheduler, and would change the very things that those tests watch.
+About 20 tests therefore still need their job to last some seconds. Also left are the sleeps of `test_vouching.py` and `damage_value`, the tests of `--max-time` by the clock, and the 1,000 ms of `child_process_test.cc`.
+
+| soaked on five cores, at a load of 100 to 200 | rounds that passed |
+|---|---|
+| The cancel in a proof | 20 of 20 |
+| Three tests of sick workers | 20 of 20 |
+| Three tests that wait for etcd; a fourth | 20 of 20; 4 of 4 |
+| Every node killed, with the first version of its wait | 20 of 20 |
+| Quick kills, in its first version | 20 of 20 |
+| The small campaign; that of the store; that of cells | 3 of 3; 1 of 1; 1 of 1 |

@@ -1,6 +1,6 @@
 # `Assumes` did not say that a dead adapter sends no later post
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a reviewer (a model).
 
@@ -13,3 +13,5 @@ State: fixed
 **Cost.** None.
 
 **Tests.** `Grounds.ADeathIsAssumedToStopLaterPosts`.
+
+**What is left** has `test_an_adapter_that_is_said_to_be_dead_may_still_send_a_later_post`, which is expected to fail.

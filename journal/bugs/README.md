@@ -14,10 +14,11 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
+| [of 0.7.0](#of-070) | 97 | 92 | 5 (3) | 0 | 0 |
 | of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
 | earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
-The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
+The last two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
 
 Each bug that is not fixed has a test that is expected to fail, which its file names. These have none:
 
@@ -25,11 +26,134 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [a repeated proof](070-proof-past-max-states-is-repeated.md), [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
-| Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
 | It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | What is left has no right answer that a test could expect. | [62](050-62-reboot-in-the-walk-back.md), [clones](050-new-renamed-host.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md), [a backup without its mark](070-73-backup-without-its-mark.md) |
+
+## Of 0.7.0
+
+Numbered bugs were found by testers of that release, and those with a K were in its own records.
+
+| bug | what | state |
+|---|---|---|
+| [1](070-01-landed-result-is-blanked.md) | A result that had landed was blanked before its `poll` | fixed |
+| [2](070-02-late-receives-hide-calls.md) | Late receives were searched only where a pool ran dry | fixed |
+| [3](070-03-stop-behind-a-reset.md) | A dead adapter could stop only if it had something to lose | fixed |
+| [4](070-04-late-silence-spares-requests.md) | An end that fell silent late still completed all that it had | fixed |
+| [5](070-05-orphan-waits-for-later-atomics.md) | The denial of an orphan waited for later atomics | fixed |
+| [6](070-06-orphans-only-where-the-peer-looks.md) | Orphans were kept only where the responder seemed to look | fixed |
+| [7](070-07-cover-changes-the-verdict.md) | A call hid behind a store only if something read that word | fixed |
+| [8](070-08-arm-lacks-runs-of-tso.md) | `cpu = arm` lacked runs that `tso` has | fixed |
+| [9](070-09-dead-code-decides-strays-and-places.md) | A `reset` or a write that never ran changed the verdict | fixed |
+| [10](070-10-post-behind-a-death.md) | `Assumes` did not say that a dead adapter sends no later post | partly fixed; the rest: open |
+| [11](070-11-two-failures-at-the-start.md) | Two threads that failed as the run started lost the violation | fixed |
+| [12](070-12-path-to-a-starvation-needs-all-states.md) | A starvation that was found ended `incomplete` for lack of memory | fixed |
+| [13](070-13-hang-behind-a-time-out-is-not-minimal.md) | A hang behind a time-out was called `minimal` at too great a depth | fixed |
+| [14, with 13](070-13-hang-behind-a-time-out-is-not-minimal.md) | A hang behind a time-out was called `minimal` at too great a depth | fixed |
+| [15](070-15-abandoned-end-keeps-unseen-receives.md) | The engines counted differently beside an abandoned end | fixed |
+| [17](070-17-regions-share-a-bit.md) | Regions 61 to 63 shared a bit | fixed |
+| [18](070-18-late-denial-drops-an-atomic.md) | The denial of a late packet dropped an earlier atomic | fixed |
+| [19](070-19-abort-beside-a-shutdown.md) | A permitted `abort` beside a shutdown was `stuck` | fixed |
+| [20](070-20-fair-finish-awaits-the-clock.md) | `fair finish` waited for a lease's hidden clock | fixed |
+| [21](070-21-named-goal-is-not-the-threads.md) | `progress(NAME)` did not serve the thread of that name | fixed |
+| [22](070-22-abort-for-an-exempt-goal.md) | An `abort for` an exempt goal became a plain `abort` | fixed |
+| [29](070-29-found-wrap-bug-is-called-safe.md) | A bug near the wrap was found, and the job said `safe` | fixed |
+| [30](070-30-wrap-tried-in-too-little-room.md) | The wrap was tried with bounds of at most 8 | fixed |
+| [31](070-31-any-length-skips-the-wrap.md) | `any` and `--exhaustive` tried no wrap | fixed |
+| [32](070-32-wrap-misses-a-plain-comparison.md) | Five spellings of `tail > taken` were not tried at the wrap | fixed |
+| [33](070-33-wrap-depends-on-line-breaks.md) | Line breaks decided a verdict | fixed |
+| [34](070-34-wrap-accuses-a-correct-comparison.md) | Correct handling of a wrap was accused | fixed |
+| [35](070-35-fence-behind-a-recv.md) | The prover took all that follows `recv; mfence;` for dead | fixed |
+| [36](070-36-read-amid-an-atomic.md) | The prover lacked a read that is sampled amid a later atomic | fixed |
+| [37](070-37-prover-lacks-late-receives.md) | The prover never saw the program with late receives | fixed |
+| [38](070-38-cover-of-a-smaller-copy.md) | A cover that only a smaller copy reached counted as reached | fixed |
+| [39](070-39-time-limit-drops-a-hidden-violation.md) | At a limit on time, a `safe` lacked "A bound hides a violation" | fixed |
+| [40](070-40-any-length-hides-an-exemption.md) | "Safe for every N" left out an `exempt` of short lengths | fixed |
+| [41](070-41-cancel-drops-a-hunts-find.md) | A cancel dropped a find that was being shrunk | fixed |
+| [42](070-42-failed-try-ends-a-provable-job.md) | A long job ended at the limit of its try of `any` | fixed |
+| [43](070-43-lifted-hang-without-a-budget.md) | A guessed hang was replayed without a budget | fixed |
+| [44](070-44-prover-costs-the-verdict.md) | The prover's memory ended a job that a search proves | fixed |
+| [45](070-45-prover-holds-a-tiny-job.md) | The prover held a tiny job until its time limit | partly fixed; the rest: open |
+| [46](070-46-upgrade-replaces-the-prover.md) | An upgrade replaced the prover under running workers | fixed |
+| [47](070-47-long-job-loses-covers.md) | The automatic `any` missed covers that the job reaches | fixed |
+| [48](070-48-long-job-never-tries-any.md) | A long job never tried `any` if its small copies were unsound | fixed |
+| [49](070-49-random-runs-pass-memory.md) | Random runs passed a worker's `--memory` | fixed |
+| [50](070-50-hunt-judges-all-the-time.md) | A hunt made 7 runs in a minute | fixed |
+| [51](070-51-first-trace-drops-smaller-sizes.md) | A result that the scheduler made lacked `smaller_sizes` and `raised` | fixed |
+| [52](070-52-untrue-details-of-a-survey.md) | A result told of a queue that was never full, and a refuted guess | fixed |
+| [53](070-53-end-of-a-lap-runs-out-of-room.md) | A lap's end ran out of room | fixed |
+| [54](070-54-second-try-throws-away-finished-laps.md) | A second shortage threw away all finished laps | fixed |
+| [55](070-55-one-full-member-restarts-all.md) | One member's shortage sent the whole group back | fixed |
+| [56](070-56-survey-passes-memory-and-stalls.md) | The survey took ten times the memory, and the job stood still | fixed |
+| [57](070-57-set-aside-proof-gets-its-max-time-back.md) | A proof got its whole `max_time` back | fixed |
+| [58](070-58-proof-has-no-estimate.md) | A proof by cells had no estimate | fixed |
+| [59](070-59-slow-link-stops-a-proof.md) | A slow link stopped a whole proof | fixed |
+| [60](070-60-replaced-workers-hand-nothing-over.md) | Workers with SIGTERM handed nothing over | fixed |
+| [61](070-61-leavers-beside-newcomers-lose-a-proof.md) | Two quick changes of leader lost a proof | fixed |
+| [62](070-62-late-workers-cost-a-long-proof-all-its-laps.md) | One early worker made the others delete their images | fixed |
+| [63](070-63-long-proof-gets-no-keepers.md) | A long proof got no keepers | fixed |
+| [64](070-64-rebooted-worker-is-not-asked-for-its-checkpoint.md) | The scheduler could not see that a wide proof was behind | fixed |
+| [65](070-65-pause-makes-a-worker-a-straggler.md) | A pause made a worker a straggler | fixed |
+| [66](070-66-drain-starts-a-hunt-again.md) | A drain began a hunt again | fixed |
+| [67](070-67-each-cut-doubles-a-proofs-wait.md) | Each cut doubled a proof's wait | fixed |
+| [68](070-68-hardened-workers-pass-as-healthy.md) | Workers that could not run new code passed as healthy | fixed |
+| [69](070-69-count-and-outlook-after-a-change.md) | The count stayed low after a loss, and the outlook fell to message 0 | fixed |
+| [70](070-70-moved-cluster-file-orphans-the-bookmark.md) | A moved `cluster.json` still lost its bookmark | fixed |
+| [71](070-71-restore-is-dropped-or-strikes-later.md) | A `restore` was dropped, or struck later | fixed |
+| [72](070-72-restore-gives-up-sound-jobs.md) | A restore gave up sound jobs, or named the wrong disk | fixed |
+| [73](070-73-backup-without-its-mark.md) | A backup without its mark lost a job untold | partly fixed; the rest: open |
+| [74](070-74-safe-omits-a-worker.md) | After disks went back in time, a `safe` omitted a worker | fixed |
+| [75](070-75-revoked-worker-gets-back-in.md) | A revoked worker got back in under a later id | fixed |
+| [76](070-76-upgrade-hides-a-violation.md) | An upgrade hid a shown violation from the report | fixed |
+| [77](070-77-safe-vouches-for-old-weakenings.md) | A new `safe` vouched for the weakenings of an older fabric | fixed |
+| [78](070-78-upgrade-keeps-the-time-of-a-discarded-search.md) | An upgrade discarded a search, and kept its time | fixed |
+| [79](070-79-old-trace-hands-on-a-removed-setting.md) | `replay --on` refused an old trace with a removed setting | fixed |
+| [80](070-80-empty-option-passes.md) | An empty `--signoff` passed a night unseen | fixed |
+| [81](070-81-green-page-outlives-a-failed-run.md) | A green sign-off page outlived a failed run | fixed |
+| [82](070-82-two-spellings-two-pages.md) | A file under two spellings got a green page beside its violation | fixed |
+| [83](070-83-green-page-for-an-older-fabric.md) | A `safe` of an older fabric got a green page | fixed |
+| [84](070-84-conform-passes-a-misnumbered-run.md) | `conform` passed a run that no sequence numbers allow | fixed |
+| [85](070-85-default-bound-makes-a-run.md) | A default bound made a run for `witness` and `conform` | fixed |
+| [86](070-86-witness-finishes-in-a-violation.md) | `witness` showed a violation as a good run | fixed |
+| [87](070-87-nul-hides-events.md) | Events behind a NUL byte were dropped | fixed |
+| [88](070-88-events-overwrite-an-input.md) | `--events` overwrote the user's variant | fixed |
+| [89](070-89-ladder-claims-for-all-sizes.md) | A ladder's page claimed for all sizes what one rung showed | fixed |
+| [90](070-90-page-omits-notes-and-skipped-sizes.md) | A page gave another text's lines, and omitted skipped sizes | fixed |
+| [91](070-91-merged-steps-hide-prefixes.md) | Merged steps hid the prefixes of a log | fixed |
+| [93](070-93-witness-fails-behind-a-choice.md) | `witness` could not replay a cover behind an `any` | fixed |
+| [94](070-94-conform-wrong-statuses.md) | `conform` failed on a large id, took an unknown word for a departure, and understated its best run | fixed |
+| [95](070-95-ladder-has-one-rungs-time.md) | A ladder's row had one rung's time | fixed |
+| [K2](070-k02-wrap-by-remainder-or-sentinel.md) | A wrap by `%` alone, or against a sentinel, was not tried | fixed |
+| [K40](070-k40-long-gap-keeps-the-cluster-shut.md) | A restore after heavy damage left the cluster shut | fixed |
+| [new](070-new-any-drops-bound-hides-a-violation.md) | A proof for every length lacked "A bound hides a violation" | fixed |
+| [new](070-new-audit-at-line-zero.md) | A long proof stood still when its leaver's successor died | fixed |
+| [new](070-new-counters-that-are-not-tried.md) | Some counters are not tried at their wrap | open |
+| [new](070-new-passing-exemption-hides-starvation.md) | An `exempt` that comes and goes hides a starvation | open |
+| [new](070-new-prover-lacks-fabric-8.md) | The prover lacked two kinds of run that fabric 8 adds | fixed |
+| [new](070-new-restore-drops-jobs-of-a-sound-disk.md) | A restore threw away the jobs of a sound disk | fixed |
+| [new](070-new-rolling-upgrade-from-0.4.0.md) | Coordinators of 0.4.0 and 0.5.0 could no longer be upgraded in turn | fixed |
+| [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | fixed |
+
+The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are these:
+
+| bug | what | state | why it has no test that is expected to fail |
+|---|---|---|---|
+| K32 | Where bounds are raised, [timing could change a digest](../paying-once.md) | open | It is known only from reading. |
+| K37 | The [benchmark's night](../the-real-night.md) has never ended | open | It takes 128 workers. |
+| K41 | A job that lost its group [waited minutes in line](../checks-of-0.7.0.md#the-waits-of-192-s-and-278-s) | open | Only the timing of faults shows it. |
+| K45 | The search for starvation has [one core and no checkpoints](../fair-cycles-on-native-code.md) | open | It takes minutes to show. |
+| K47 | A few variants of length `any` never end | open | No small one is on record. |
+| K64 | With full disks, cells [save no checkpoint](../checkpoints-of-cells.md) | partly fixed; the rest: open | It takes minutes to show. |
+| K75 | [Estimates](../the-real-night.md) are up to 60 times off | open | An estimate has no right answer that a test could expect. |
+| | A lost domain costs a long proof [about 20 s](../as-strict-as-stretches.md) | open | Only a clock shows it. |
+| | A slow disk makes no member a straggler | open | Only a clock shows it. |
+| | Past 100 million messages, [a cover stays unconfirmed](070-47-long-job-loses-covers.md) | open | It takes minutes to show. |
+| | A cancelled job's result [lacks `smaller_sizes`](070-51-first-trace-drops-smaller-sizes.md) | open | None was written. |
+| | `restore` [cannot ask](070-71-restore-is-dropped-or-strikes-later.md) the cluster of a folder that has moved | open | The program cannot tell it from a rightful restore. |
+
+K42, two tests that failed now and then, were [wrong waits](../flaky-tests.md#a-second-look).
 
 ## Of 0.5.0: verdicts
 

@@ -1,0 +1,42 @@
+"""Variants with a bug that are called `safe`."""
+from known_bugs import check, expect, known_bug
+
+
+@known_bug("070-new-passing-exemption-hides-starvation")
+def test_an_exemption_that_comes_and_goes_hides_no_starvation(tmp_path):
+    """The guest is owed a seat again and again, and may find it taken each time."""
+    text = """param BLINKS = true; fabric { cpu = sc; } host h { mem taken: bool; mem closed: bool; }
+        service regular on h { loop { taken = true; taken = false; } }
+        service guest on h { loop { if (!taken) { fair progress(seat); } } }
+        service sign on h { while (BLINKS) { closed = true; closed = false; } }
+        exempt seat when h.closed;"""
+    assert check(tmp_path, text, "-DBLINKS=false")["violation"]["kind"] == "starved"
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
+
+
+@known_bug("070-new-counters-that-are-not-tried")
+def test_a_counter_that_is_wrapped_by_hand_is_tried_at_its_wrap(tmp_path):
+    text = """param LAST = 65535; fabric { cpu = sc; } host h { mem posted: 0..LAST; } stream jobs: 6;
+        process giver on h { for (n in 1..6) { posted = posted == LAST ? 0 : posted + 1; } }
+        process taker on h {
+          var taken: 0..LAST;
+          for (n in 1..6) { await (posted > taken); taken = taken == LAST ? 0 : taken + 1; deliver(jobs, n); }
+        }"""
+    assert check(tmp_path, text, "-DLAST=3")["verdict"] == "violation"
+    expect(check(tmp_path, text)["verdict"] == "safe", right=False, known=True)
+
+
+@known_bug("verdicts-default-bounds-decide")
+def test_a_send_queue_of_no_stated_size_may_be_short(tmp_path):
+    text = """fabric { } host a { } host b { mem x: 0..3; } qp link: a <-> b;
+        process p on a { for (n in 1..3) { write(link, b.x, n); } for (n in 1..3) { poll(link); } }"""
+    assert check(tmp_path, text, "-Dfabric.depth=2")["violation"]["kind"] == "overflow"
+    expect(check(tmp_path, text)["verdict"] == "safe", right=False, known=True)
+
+
+@known_bug("070-10-post-behind-a-death")
+def test_an_adapter_that_is_said_to_be_dead_may_still_send_a_later_post(tmp_path):
+    text = """fabric { nic_failures = 1; dead_adapter = flushes; } host a { } host b { mem hit: bool; }
+        qp link: a <-> b; service late on a { await (failed(link)); write(link, b.hit, true); }
+        process idle on b { } invariant !b.hit;"""
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
