@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "language/faults.h"
@@ -22,9 +23,40 @@ std::string either_of(const std::vector<FaultCounts>& mixes) {
   return fmt::format("{}", fmt::join(items, ", or "));
 }
 
-void claim_aborts(const Program& program, std::vector<std::string>& claims) {
-  if (program.survived != std::vector{FaultCounts{}})
-    claims.push_back(fmt::format("Survives {}.", either_of(program.survived)));
+// The greatest mixes, without the kinds that never fired.
+std::vector<FaultCounts> of_fired_kinds(std::vector<FaultCounts> mixes, const std::vector<bool>& reached) {
+  for (FaultCounts& mix : mixes) {
+    if (!reached[Points::kLoss]) mix[kLosses] = 0;
+    if (!reached[Points::kLinkFailure]) mix[kLinkFailures] = 0;
+    if (!reached[Points::kNicFailure]) mix[kNicFailures] = 0;
+  }
+  std::vector<FaultCounts> greatest;
+  for (const FaultCounts& mix : mixes) {
+    const auto exceeds = [&](const FaultCounts& other) {
+      return other != mix && std::ranges::equal(mix, other, std::less_equal());
+    };
+    if (std::ranges::none_of(mixes, exceeds) && std::ranges::count(greatest, mix) == 0)
+      greatest.push_back(mix);
+  }
+  return greatest;
+}
+
+bool has_cut_runs(const Program& program, const std::vector<bool>& reached) {
+  for (uint32_t index = 0; index < program.points.assumptions.size(); ++index) {
+    if (reached[program.points.assumed(index, false)]) return true;
+  }
+  return false;
+}
+
+void claim_aborts(const Program& program, const std::vector<bool>* reached,
+                  std::vector<std::string>& claims) {
+  const std::vector<FaultCounts> survived =
+      reached != nullptr ? of_fired_kinds(program.survived, *reached) : program.survived;
+  if (survived != std::vector{FaultCounts{}}) {
+    claims.push_back(fmt::format(
+        "Survives {}{}.", either_of(survived),
+        reached != nullptr && has_cut_runs(program, *reached) ? ", in the runs that no `assume` cuts" : ""));
+  }
   if (program.permits.empty()) claims.emplace_back("Never gives up.");
   for (const Permit& permit : program.permits) {
     std::vector<std::string> names;
@@ -51,10 +83,10 @@ void claim_exemptions(const Program& program, std::vector<std::string>& claims) 
 
 }  // namespace
 
-std::vector<std::string> claims_of(const Program& program) {
+std::vector<std::string> claims_of(const Program& program, const std::vector<bool>* reached) {
   std::vector<std::string> claims;
   if (program.old.infers_intent) return claims;
-  if (has_step(program, Code::kAbort)) claim_aborts(program, claims);
+  if (has_step(program, Code::kAbort)) claim_aborts(program, reached, claims);
   claim_exemptions(program, claims);
   return claims;
 }

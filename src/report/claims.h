@@ -9,6 +9,8 @@
 namespace ringcheck {
 
 // The sentences of a result's `claims`. There are none for a variant that neither gives up nor exempts.
-std::vector<std::string> claims_of(const Program& program);
+// `reached` is the coverage of a `safe`, which survives no kind of fault that never fired. Null for other
+// verdicts.
+std::vector<std::string> claims_of(const Program& program, const std::vector<bool>* reached);
 
 }  // namespace ringcheck

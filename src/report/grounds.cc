@@ -68,13 +68,20 @@ json settings_json(const auto& rows, const auto& owner) {
 json remote_targets(const Program& program, bool complete) {
   const Usage usage = find_usage(program);
   std::set<uint32_t> targets = source_arrays(program);
+  std::set<uint32_t> landings;
   for (const Thread& thread : program.threads) {
     for (const Instruction& step : thread.code) {
       const bool writes = step.code == Code::kPost && has_target(step.post.verb);
       if (writes && usage.arrays[step.post.remote.array].read) targets.insert(step.post.remote.array);
+      const uint32_t landing =
+          step.code == Code::kPost && is_read(step.post.verb) ? step.post.local.array : kNone;
+      if (landing != kNone && usage.arrays[landing].read && !program.arrays[landing].shape.empty())
+        landings.insert(landing);
     }
   }
-  const std::set<uint32_t> reused = complete ? reused_arrays(program, targets) : std::set<uint32_t>();
+  landings.insert(targets.begin(), targets.end());
+  const std::set<uint32_t> reused = complete ? reused_arrays(program, landings) : std::set<uint32_t>();
+  targets.insert(reused.begin(), reused.end());  // What reads land in counts as slots only if it is reused.
   json list = json::array();
   for (const uint32_t index : targets) {
     const Array& array = program.arrays[index];

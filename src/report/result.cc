@@ -79,12 +79,13 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
   return keys;
 }
 
-void add_grounds(json& result, const Program& program, const std::vector<bool>& reached) {
+void add_grounds(json& result, const Program& program, const std::vector<bool>& reached,
+                 bool is_safe = false) {
   result["params"] = params_json(program);
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
   if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);
   result["aborts_reached"] = static_cast<bool>(reached[Points::kAborted]);
-  result["claims"] = claims_of(program);
+  result["claims"] = claims_of(program, is_safe ? &reached : nullptr);
   result["bounds"] = bounds_json(program, reached);
   result["assumptions"] = assumptions_json(program, reached);
 }
@@ -319,7 +320,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_of(verdict.outcome.cause);
   add_counts(result, verdict);
   add_violations(result, verdict);
-  add_grounds(result, program, reached);
+  add_grounds(result, program, reached, verdict.is(Verdict::kSafe));
   if (verdict.is_tallied) {
     result["coverage"] = coverage_json(program, reached, verdict.is(Verdict::kSafe));
     result["coverage"]["unknown"] = unknown_keys(result, program, reached, verdict.outcome.unknown_points);

@@ -550,3 +550,14 @@ def test_a_stated_send_queue_does_not_bound_the_receives(tmp_path):
     result, = run_json("check", tmp_path / "a.ring", status=1)
     assert result["raised"]["notices.q"] > 2
     run("check", tmp_path / "a.ring", "-Dfabric.notices=2", status=0)
+
+
+@pytest.mark.parametrize("steps", ["--reference", "--literal", "--small-steps"])
+def test_chosen_steps_report_what_only_a_later_round_covers(tmp_path, steps):
+    (tmp_path / "a.ring").write_text("""fabric { }
+        host a { mem x: bool; mem y: bool; mem missed[2]: bool; } host b { }
+        receives pool on a: 2 = 1; qp q: a <-> b { receives = pool; }
+        process one on a { x = true; post_recv(pool); missed[0] = !y; }
+        process other on a { y = true; mfence; missed[1] = !x; }
+        cover "both miss": a.missed[0] && a.missed[1];""")
+    run("check", tmp_path / "a.ring", steps, "--require-covers", status=0)

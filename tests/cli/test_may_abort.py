@@ -65,6 +65,20 @@ def test_a_safe_tells_what_was_claimed(check, tmp_path, line, options, claims):
     assert "Claimed: " + " ".join(claims) in one_line(text)
 
 
+def test_no_fault_is_survived_that_never_fired(check):
+    line = "may_abort faults > 1;"
+    assert check(FAILOVER + line, "-Dfabric.reliable=true", status=0)["claims"] == [
+        "May give up after 2 link failures."]
+    cutting = "service picky on a { var n: 0..1 = any(0, 1); assume(n == 0); }"
+    assert check(FAILOVER + cutting + line, status=0)["claims"][0] == (
+        "Survives 1 link failure, in the runs that no `assume` cuts.")
+
+
+def test_the_setting_that_went_names_what_to_write(tmp_path):
+    (tmp_path / "a.ring").write_text(FAILOVER)
+    assert "may_abort" in run("check", tmp_path / "a.ring", "-Dfabric.failover=false", status=2).stderr
+
+
 def test_a_line_that_the_budget_cannot_meet_costs_no_states(check):
     with_line = check(FAILOVER + "may_abort faults > 1;", "-Dfabric.link_failures=1", status=0)
     asserting = check(FAILOVER.replace("abort;", "assert(false);"), "-Dfabric.link_failures=1", status=0)

@@ -41,6 +41,17 @@ def test_a_whole_sample_has_the_states_of_the_search(name, more):
     assert profile["whole"] and "profile" not in searched
 
 
+def test_events_and_timers_are_not_called_faults(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host a { } host b { } qp q: a <-> b; timer nap on a;
+        process p on a { for (n in 1..4) { choose { when (true) { start(nap); } when (true) { stop(nap); } }
+                                           send(q, n); poll(q); } }
+        service s on b {
+          loop { arm(q, notices); while (has_notice(q)) { recv(q); } get_event(q, notices); } }""")
+    names = {each["name"] for source in profile_of(tmp_path / "a.ring")["sources"]
+             for each in (source, *source["implies"])}
+    assert "faults" not in names and {"timer nap", "events of q"} <= names
+
+
 def test_a_large_variant_is_sampled_in_the_least_memory():
     profile = profile_of(*SRD, "--memory", "256M")
     assert not profile["whole"] and profile["states"] > 20_000

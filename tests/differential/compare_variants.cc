@@ -39,6 +39,7 @@
 #include "random/races.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
+#include "random/scenes.h"
 #include "random/signals.h"
 #include "random/small_programs.h"
 #include "random/strays.h"
@@ -115,6 +116,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--failures", random_failure, "the completions and the words of failed requests"},
     {"--late-runs", random_late_run, "dead adapters that still serve, late results and orphans"},
     {"--unheeded", random_unheeded_run, "reads that are sent again, and dead adapters that ignore a close"},
+    {"--scenes", file_of<random_scene>, "tiny mixes of shared ends, faults, regions and results"},
     {"--consumers", random_consumers, "deliveries that only seem due"},
     {"--gates", random_gates, "commits that only seem gated"},
     {"--heartbeats", random_heartbeats, "hangs beside steps that a proof joins or defers"},

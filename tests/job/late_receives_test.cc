@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <set>
 
+#include "differential/sights.h"
 #include "job/default_bounds.h"
 #include "language/frontend.h"
 #include "random/buffered_calls.h"
@@ -12,32 +12,6 @@
 
 namespace ringcheck {
 namespace {
-
-// Literal steps, which note what each state has in the first `words` words, and which ends have failed.
-class SightRecorder final : public Semantics {
- public:
-  SightRecorder(const Program& program, uint32_t words) : inner_(literal_semantics(program)), words_(words) {}
-
-  const Fabric& fabric() const override { return inner_->fabric(); }
-  void start(Observer* observer, const TransitionVisitor& visit) const override {
-    inner_->start(observer, visit);
-  }
-  void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const override {
-    std::vector<int64_t> sight(state.memory.begin(), state.memory.begin() + words_);
-    for (const EndState& end : state.ends) sight.push_back(end.has_failed() ? 1 : 0);
-    sights_.insert(std::move(sight));
-    inner_->expand(state, observer, visit);
-  }
-  void key(const State& state, std::string& bytes) const override { inner_->key(state, bytes); }
-  bool quiet(const State& state) const override { return inner_->quiet(state); }
-
-  const std::set<std::vector<int64_t>>& sights() const { return sights_; }
-
- private:
-  std::unique_ptr<Semantics> inner_;
-  uint32_t words_;
-  mutable std::set<std::vector<int64_t>> sights_;
-};
 
 // Gives false if the variant does not qualify, or is too large.
 bool compare_with_late_receives(const Variant& variant) {

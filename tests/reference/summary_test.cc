@@ -20,6 +20,38 @@ TEST(Summary, NamesADeathThatFailsNoRequest) {
               HasSubstr("rx adapter 0 died, which put its end of q in error."));
 }
 
+TEST(Summary, SaysWhatShutsOutTheLatePacketsOfADeathAndTheReadsOfAClosedPeer) {
+  EXPECT_THAT(told(two_hosts("nic_failures = 1; cpu = sc;", "", R"(
+    process p on tx { write(q, rx.x, 1); }
+    service r on rx { await (failed(q)); settle(q); x = 2; assert(x == 2); })")),
+              HasSubstr("`close` an end before you `settle` it."));
+  EXPECT_THAT(told(two_hosts("", "", R"(
+    region window on rx { x } qp side: tx <-> rx;
+    process p on tx { read(q, rx.x, x); write(q, rx.y, 1); close(q); send(side, 0); }
+    service r on rx { recv(side); await (y == 1); revoke(window); assert(!failed(q)); })")),
+              HasSubstr("Only its requester's `drained` shows"));
+}
+
+TEST(Summary, CallsNoMessageOfAnotherKindARetry) {
+  const std::string summary = told(two_hosts("loss = 1;", "reliable = true;", R"(
+    qp lane[2]: tx <-> rx; stream s: 1;
+    process p on tx { for (i in 0..1) { send(lane[i], 1); if (poll(lane[i]) == OK) { return; } send(q, 1); } }
+    service r on rx { deliver(s, recv(lane[0])); recv(q); deliver(s, recv(lane[1])); }
+    exempt s when true;)"));
+  EXPECT_THAT(summary, HasSubstr("retry on lane[1]"));
+  EXPECT_THAT(summary, Not(HasSubstr("retry on q")));
+}
+
+TEST(Summary, BlamesNoExemptProcessForAHang) {
+  const std::string summary = told(two_hosts("cpu = sc;", "", R"(
+    stream s: 1;
+    process spared on tx { await (x == 1); }
+    process owing on tx { deliver(s, 1); y = 1; await (y == 0 && x == 1); }
+    exempt spared when tx.x == 0;
+    exempt owing when tx.y == 0;)"));
+  EXPECT_THAT(summary, HasSubstr("owing has not ended"));
+}
+
 TEST(Summary, TellsWhatACrashKeptAndLost) {
   EXPECT_THAT(
       told(two_hosts("crashes = 1; cpu = sc;", "", R"(

@@ -171,6 +171,21 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
               Not(HasSubstr("no `OK` completion")));
 }
 
+TEST(Grounds, SlotsThatReadsLandInCountAsReused) {
+  const Program program =
+      build_program({{{"t.ring", R"(fabric { } host a { mem slot[2]: 0..4; } host b { mem item[4]: 0..4; }
+    qp q: a <-> b; stream s: 4;
+    process filler on b { for (n in 0..3) { item[n] = n + 1; } send(q, 0); }
+    process taker on a { recv(q); for (n in 0..3) { read(q, b.item[n], slot[n % 2]); poll(q); deliver(s, slot[n % 2]); } })"}},
+                     {}});
+  const nlohmann::json targets =
+      coverage_json(program, std::vector<bool>(program.points.count), true).at("remote_targets");
+  ASSERT_EQ(targets.size(), 2U);
+  EXPECT_EQ(targets[0].at("name"), "a.slot");
+  EXPECT_EQ(targets[0].at("rewritten"), true);
+  EXPECT_EQ(targets[1].at("rewritten"), false);
+}
+
 TEST(Grounds, ADeathIsAssumedToStopLaterPosts) {
   const std::string phrase = "sends nothing that is posted after its death";
   EXPECT_THAT(assumed_of(two_hosts_with("nic_failures = 1;", "write(q, b.x, 1);")), HasSubstr(phrase));

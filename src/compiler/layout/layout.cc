@@ -575,21 +575,34 @@ void add_telltales(const Fields& fields, std::vector<const Column*>& columns) {
   boost::pfr::for_each_field(fields, [&](const auto& field) { columns.push_back(telltale(field)); });
 }
 
-void lay_out_faults(const Program& program, Layout& layout, Packer& packer, size_t faults) {
+// `component` adds one of that name.
+void lay_out_signals(const Program& program, Layout& layout, Packer& packer, const auto& component) {
   layout.unseen_receives.resize(program.doorbells.size());
-  for (size_t index = 0; index < layout.unseen_receives.size(); ++index) {
-    place_counter(layout.unseen_receives[index], program.doorbells[index].receives, packer, faults);
+  for (size_t index = 0; const Doorbell& doorbell : program.doorbells) {
+    place_counter(layout.unseen_receives[index++], doorbell.receives, packer,
+                  component("doorbell of " + program.queue_pair_of(doorbell.ends.front()).name));
   }
+  const std::vector<SignalPlace> places = signals_of(program);
+  layout.signals.resize(places.size());
+  size_t next = 0;
+  const auto place_up_to = [&](size_t end, const std::string& name) {
+    for (const size_t owner = next < end ? component(name) : 0; next < end; ++next)
+      place_counter(layout.signals[next], places[next].most, packer, owner);
+  };
+  for (const DeclaredTimer& timer : program.timers) place_up_to(next + 1, "timer " + timer.name);
+  for (const ArmedQueue& queue : program.armed_queues)
+    place_up_to(queue.due_at(queue.ends.back()) + 1,
+                "events of " + program.queue_pair_of(queue.ends.front()).name);
+  place_up_to(places.size(), "signals behind stores");
+}
+
+void lay_out_faults(const Program& program, Layout& layout, Packer& packer, size_t faults) {
   place_counter(layout.blanks, layout.lengths.empty() ? 0 : 1, packer, faults);
   place_counter(layout.loss, program.loss, packer, faults);
   place_counter(layout.link_failures, program.link_failures, packer, faults);
   place_counter(layout.nic_failures, program.nic_failures, packer, faults);
   place_counter(layout.crashes, program.crashes, packer, faults);
   place_counter(layout.tally, keeps_tally(program) ? program.tally.size() - 1 : 0, packer, faults);
-  const std::vector<SignalPlace> places = signals_of(program);
-  layout.signals.resize(places.size());
-  for (size_t id = 0; id < places.size(); ++id)
-    place_counter(layout.signals[id], places[id].most, packer, faults);
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   layout.failed_paths = Column(Range(0, paths_fail), program.paths.size());
   packer.add(layout.failed_paths, faults);
@@ -707,6 +720,7 @@ Layout::Layout(const Plan& plan)
     packer.add(lengths[index], component("length"));
     place_counter(turns[index], 1, packer, components.size() - 1);
   }
+  lay_out_signals(program, *this, packer, component);
   lay_out_faults(program, *this, packer, component("faults"));
   deeds = Column(Range(0, plan.for_cycles ? 1 : 0), kServed + program.goals.size());
   packer.add(deeds, components.size() - 1);

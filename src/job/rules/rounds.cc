@@ -119,7 +119,15 @@ Move raise_after_round(Turn& turn) {
 Move confirm_what_it_covered(Turn& turn) {
   JobVerdict& safe = turn.verdict.value();
   if (safe.program->crashes > 0 && safe.reached()[Points::kProgress] && !turn.is_alone) return Move::kAlone;
-  if (turn.chosen && turn.reference == nullptr) safe = *turn.chosen;
+  if (turn.chosen && turn.reference == nullptr) {
+    // Later rounds have more runs, so what they reached of the variant's own code and covers counts too.
+    const std::vector<bool> reached = safe.reached();
+    safe = *turn.chosen;
+    const Points& points = safe.program->points;
+    const auto add = [&](uint32_t point) { safe.outcome.coverage.at(point) |= reached.at(point) ? 1 : 0; };
+    for (const Points::Statement& statement : points.statements) add(statement.point);
+    for (const Points::Goal& cover : points.goals) add(cover.point);
+  }
   confirm_coverage(safe, turn.errands);
   return Move::kPass;
 }

@@ -185,12 +185,7 @@ class Declarations {
   std::vector<Setting> settings_of(const Declaration& declaration) const {
     std::vector<Setting> block = declaration.settings;
     const Setting* failover = find_setting(block, "failover");
-    if (failover != nullptr && !program_.old.infers_intent) {
-      refuse(
-          failover->key.where,
-          "there is no setting 'failover'; say at top level after which faults the variant may give up, as "
-          "in `may_abort link_failures > 0;`");
-    }
+    if (failover != nullptr && !program_.old.infers_intent) refuse_failover(failover->key.where);
     std::erase_if(block, [](const Setting& setting) { return setting.key.text == "failover"; });
     return block;
   }

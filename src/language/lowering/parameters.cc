@@ -106,6 +106,12 @@ int64_t parse_define(const Name& name, const std::string& text, std::string_view
   return found - members.begin();
 }
 
+void refuse_failover(Location where) {
+  refuse(where,
+         "there is no setting 'failover'; say at top level after which faults the variant may give up, as "
+         "in `may_abort link_failures > 0;`");
+}
+
 void check_defines(Program& program, const std::vector<Declaration>& declarations) {
   std::set<std::string> names;
   for (const Declaration& declaration : declarations) {
@@ -115,7 +121,11 @@ void check_defines(Program& program, const std::vector<Declaration>& declaration
   }
   for (const auto& [name, value] : program.variant.defines) {
     if (name.starts_with(kSettingPrefix)) {
-      if (name != "fabric.failover" || !program.old.infers_intent) check_setting_define(name);
+      if (name != "fabric.failover") {
+        check_setting_define(name);
+      } else if (!program.old.infers_intent) {
+        refuse_failover({});
+      }
       program.params.emplace_back(name, value.substr(0, limits::kNameBytes));
     } else if (!names.contains(name)) {
       refuse(

@@ -11,6 +11,9 @@ namespace ringcheck::language {
 int64_t parse_define(const Name& name, const std::string& text, std::string_view type,
                      const std::vector<std::string>& members);
 
+// For the setting of that name, which only the variants of old traces may have.
+[[noreturn]] void refuse_failover(Location where);
+
 // Refuses a -D that names no parameter or setting. Those that name a setting join `program.params`.
 void check_defines(Program& program, const std::vector<Declaration>& declarations);
 

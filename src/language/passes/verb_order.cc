@@ -17,7 +17,6 @@ namespace {
 
 // A job raises the default to at least this, and its traces must replay on the same code there.
 constexpr uint32_t kAmpleStores = 8;
-constexpr std::string_view kBegins = "begins a ";  // As the text of a call's own store.
 
 // By pc: the store buffer can hold a store there whose pc passes the test.
 std::vector<bool> behind_stores(const Program& program, const Thread& thread, const auto& counts) {
@@ -82,6 +81,20 @@ bool can_miss_room(const Program& program, const Thread& self, const std::vector
   });
 }
 
+// Whether another thread can act on finding the post missing: by the room that is left, or by a reset that it
+// outlives.
+bool can_miss_post(const Program& program, const Thread& self, const Instruction& post) {
+  const auto resets = [&](const Instruction& at) {
+    return at.code == Code::kReset &&
+           std::ranges::find_first_of(post.pick.ids, at.pick.ids) != post.pick.ids.end();
+  };
+  return can_miss_room(program, self, post.pick.ids) ||
+         std::ranges::any_of(program.threads, [&](const Thread& other) {
+           return &other != &self && other.recovers == self.recovers &&
+                  std::ranges::any_of(other.code, resets);
+         });
+}
+
 bool hides_calls_from_threads(const Program& program) {
   return program.cpu == Cpu::kTso || (program.cpu == Cpu::kArm && !program.old.arm_shows_calls);
 }
@@ -121,9 +134,10 @@ void make_optional(Program& program, Thread& thread, Pc pc) {
   appender.either("gives its next call a store of its own", thread.code[pc].next, store.next, store.where);
 }
 
-// A `poll` makes room by a store, and a `recv` gives its receive back by one. Others read those without a
-// lock. Where a later step can pass that store, and another can act on its absence, the call gets a store to
-// wait behind, to a word that nothing reads. Gives whether any call has one, or would with late receives.
+// A post takes room by a store, a `poll` makes it by one, and a `recv` gives its receive back by one. Others
+// read those without a lock. Where a later step can pass that store, and another can act on its absence, the
+// call gets a store to wait behind, to a word that nothing reads. Gives whether any call has one, or would
+// with late receives.
 bool give_calls_stores(Program& program, Thread& thread) {
   const std::vector<bool> can_be_passed = before_passing_steps(program, thread);
   const WordRef word{static_cast<uint32_t>(program.arrays.size())};
@@ -136,6 +150,8 @@ bool give_calls_stores(Program& program, Thread& thread) {
     if (!can_be_passed[pc]) continue;
     bool is_late = at.code == Code::kPoll && hides_calls_from_threads(program) &&
                    can_miss_room(program, thread, at.pick.ids);
+    is_late = is_late ||
+              (at.code == Code::kPost && !program.old.asks_who_looks && can_miss_post(program, thread, at));
     for (const EndId end : at.pick.ids) {
       if (at.code != Code::kRecv || program.pool_of(end) != kNone || !program.queue_pair_of(end).rnr_fails)
         continue;
@@ -153,7 +169,9 @@ bool give_calls_stores(Program& program, Thread& thread) {
                {.code = Code::kStore,
                 .value = zero,
                 .word = word,
-                .text = std::string(kBegins) + (at.code == Code::kPoll ? "poll" : "recv")});
+                .text = at.code == Code::kPost   ? "begins a post"
+                        : at.code == Code::kPoll ? "begins a poll"
+                                                 : "begins a recv"});
     if (is_tight && follows_store[pc]) make_optional(program, thread, pc);
   }
   return needs_one;
@@ -189,13 +207,9 @@ std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thre
 }
 
 // On Arm, other threads can see a call ahead of earlier stores, or as late as under `tso`. So it gets a copy
-// that shows at once. Later stores pass only a call that has a store of its own.
+// that shows at once.
 void let_calls_pass_stores(Program& program, Thread& thread) {
   const std::vector<bool> follows_store = behind_stores(program, thread, [](Pc) { return true; });
-  std::vector<bool> has_own_store(thread.code.size());
-  for (const Instruction& at : thread.code) {
-    if (at.code == Code::kStore && at.text.starts_with(kBegins)) has_own_store[at.next] = true;
-  }
   Appender appender(program, thread);
   for (Pc pc = 0; pc < follows_store.size(); ++pc) {
     const auto can_pass = [&](const BufferedCall& call) {
@@ -206,7 +220,6 @@ void let_calls_pass_stores(Program& program, Thread& thread) {
     const Instruction call = thread.code[pc];
     put_before(thread, pc, {});
     const Pc late = thread.code[pc].next;
-    if (!has_own_store[pc] && call.code != Code::kPost) put_before(thread, late, {.code = Code::kStoreFence});
     const Pc early = thread.code.size();
     thread.code.emplace_back(call).shows_at_once = true;
     appender.resume(pc);

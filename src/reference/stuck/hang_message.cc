@@ -212,7 +212,7 @@ std::string HangMessage::how_to_exempt(const State& rest) const {
 }
 
 std::string HangMessage::how_to_give_up() const {
-  if (shunned_.line == 0 || fabric_.program().variant.fabric != kFabricVersion) return "";
+  if (shunned_.line == 0 || fabric_.program().old.infers_intent) return "";
   return fmt::format(
       ". A fair run can put off the `abort` at {} for ever. If the real program is sure to come to it, write "
       "`fair abort` there",

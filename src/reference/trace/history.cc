@@ -5,12 +5,41 @@
 #include <algorithm>
 #include <utility>
 
+#include "language/families.h"
 #include "reference/fabric/rules.h"
 #include "reference/trace/step_words.h"
 
 namespace ringcheck {
 
 using rules::take_oldest;
+
+namespace {
+
+// One small value says little. So a `send` repeats only one that the same statement has posted, that went
+// over a queue pair of the same declaration, or that the same statement could have received.
+bool could_repeat_send(const Program& program, const RequestStory& failed, const RequestStory& later) {
+  const auto is_same = [](Location one, Location other) {
+    return std::tie(one.file, one.line, one.column) == std::tie(other.file, other.line, other.column);
+  };
+  const auto receivers_of = [&](EndId end) {
+    std::vector<Location> places;
+    for (const Thread& thread : program.threads) {
+      for (const Instruction& at : thread.code) {
+        if (at.code == Code::kRecv && std::ranges::count(at.pick.ids, peer_of(end)) != 0)
+          places.push_back(at.where);
+      }
+    }
+    return places;
+  };
+  const std::vector<Location> receivers = receivers_of(failed.end);
+  return program.host_of(peer_of(failed.end)) == program.host_of(peer_of(later.end)) &&
+         (is_same(failed.where, later.where) ||
+          family_of(program.queue_pair_of(failed.end).name) ==
+              family_of(program.queue_pair_of(later.end).name) ||
+          std::ranges::find_first_of(receivers, receivers_of(later.end), is_same) != receivers.end());
+}
+
+}  // namespace
 
 History::History(const Fabric& fabric) : fabric_(fabric) {
   tracked_.ends.resize(fabric.program().ends());
@@ -69,8 +98,11 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
   PostWords words = words_for_post(fabric_, before, thread);
   const std::string payload = fmt::format("{} {}", fabric_.program().host_of(end), words.payload);
   RequestStory story{thread, end, verb, at.where, std::move(words.call), Fate::kOutstanding, index};
-  if (const auto earlier = tracked_.not_repeated.lower_bound(payload);
-      !before.ends[end].error && earlier != tracked_.not_repeated.end() && earlier->first == payload) {
+  const auto [first, last] = tracked_.not_repeated.equal_range(payload);
+  const auto earlier = std::find_if(first, last, [&](const auto& failed) {
+    return !is_send(verb) || could_repeat_send(fabric_.program(), tracked_.stories[failed.second - 1], story);
+  });
+  if (!before.ends[end].error && earlier != last) {
     story.repeats = earlier->second;
     tracked_.not_repeated.erase(earlier);
   }

@@ -44,7 +44,8 @@ std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
                            program.queue_pair_of(end).name);
       }
     } else if (all_delivered && cause.empty() && code != Code::kEnd && !program.threads[thread].is_service &&
-               !program.threads[thread].is_clock) {
+               !program.threads[thread].is_clock &&
+               !fabric.is_exempt(last, program.threads[thread].exemption)) {
       cause = fmt::format("Every message was delivered, but {} has not ended, as a `process` must.", name);
       // One that was written to end, or that a fault has stopped, truly hangs, and a service would hide that.
       if (!code_can_end(program.threads[thread]) && std::ranges::none_of(last.ends, &EndState::error) &&

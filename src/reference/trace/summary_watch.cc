@@ -148,6 +148,23 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
     blame(peer_of(step.actor), fmt::format("its peer had denied the key of #{}", event.request));
   } else if (step.kind == StepKind::kDenyOrphan) {
     blame(peer_of(step.actor), "its peer had denied the key of an accepted read");
+    lasting_faults_.push_back(
+        {"a read that it had accepted",
+         {index,
+          fmt::format(
+              "{} went into error over a read that it had accepted, whose key had since been revoked. Only "
+              "its requester's `drained` shows that no such read is left.",
+              end_name(program, peer_of(step.actor)))}});
+  } else if (step.kind == StepKind::kAccept || step.kind == StepKind::kOvertake) {
+    if (before.ends[peer_of(step.actor)].serving && !program.dead_adapters_ignore_close &&
+        has_step(program, Code::kBeginSettle)) {
+      lasting_faults_.push_back(
+          {"still took packets",
+           {index,
+            fmt::format(
+                "{} still took packets after its adapter's death: `close` an end before you `settle` it.",
+                end_name(program, peer_of(step.actor)))}});
+    }
   } else if (step.kind == StepKind::kStopAdapter) {
     for (const EndId end : fabric_.adapters()[step.actor].unreliable_ends)
       blame(end, adapter_name(fabric_, step.actor) + " died");
