@@ -274,11 +274,11 @@ std::vector<uint32_t> Errands::seek_covers(const Variant& variant, const Variant
   return ask_child<ringcheck::seek_covers>(control_, "sampling runs", Recipe{variant}, Recipe{fixed}, covers);
 }
 
-WrapTry Errands::try_wraps(const Variant& written, uint64_t max_states) const {
+WrapTry Errands::try_wraps(const Variant& written, uint64_t max_states, bool is_last) const {
   WrapTry tried;
   const std::optional<std::string> failure = failure_of([&] {
     tried = ask_child<ringcheck::try_wraps>(control_, "trying counters near their wrap", Recipe{written},
-                                            max_states);
+                                            max_states, is_last);
   });
   return failure ? WrapTry{.undecided = *failure, .is_worth_repeating = true} : tried;
 }

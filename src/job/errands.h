@@ -43,7 +43,7 @@ class Errands {
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These take as long as a search.
-  WrapTry try_wraps(const Variant& written, uint64_t max_states) const;
+  WrapTry try_wraps(const Variant& written, uint64_t max_states, bool is_last) const;
   std::vector<uint32_t> seek_covers(const Variant& variant, const Variant& fixed,
                                     const std::vector<uint32_t>& covers) const;
   Survey survey(const Variant& written) const;

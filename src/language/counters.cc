@@ -106,6 +106,7 @@ CounterFlow::CounterFlow(const Program& program)
     if (cell.wraps() && flow.value != kNone) note_reach(flow.thread, flow.value);
     if (assertion_at(flow.where)) continue;
     note_store(value, types_[flow.to], flow.where);
+    if (flow.from == flow.to) note_store(cell, types_[flow.to], flow.where);
     // A cell that holds now a counter and now a plain count passes for a counter.
     found_.feel_wrap |= cell.wraps() && !types_[flow.to].wraps && value.counts != 0;
   }
@@ -326,11 +327,12 @@ void CounterFlow::note_comparison(uint32_t thread, const Expr& expr) {
     const int64_t messages = stream.messages;
     return messages >= kLeastTellingLength && other.value >= messages - 1 && other.value <= messages + 1;
   };
-  const bool is_end = (a.wraps() ? a : b).is_counter() && other.op == Op::kConst &&
-                      !is_wide_constant(other.value) && std::ranges::any_of(program_.streams, is_length);
+  const bool is_counter = (a.wraps() ? a : b).is_counter();
+  const bool is_end = is_counter && other.op == Op::kConst && !is_wide_constant(other.value) &&
+                      std::ranges::any_of(program_.streams, is_length);
   (is_end ? found_.number_messages : found_.feel_wrap) = true;
   if (is_end) return;
-  found_.have_sentinel |= (expr.op == Op::kEq || expr.op == Op::kNe) && other.op == Op::kConst;
+  found_.have_sentinel |= (expr.op == Op::kEq || expr.op == Op::kNe) && other.op == Op::kConst && is_counter;
   note_reach(thread, expr.a);
   note_reach(thread, expr.b);
 }

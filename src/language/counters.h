@@ -16,8 +16,10 @@ namespace ringcheck {
 inline constexpr std::string_view kModulusDefine = "fabric.modulus";
 
 // A wider counter stands for one that never wraps.
+inline constexpr int64_t kMostWideModulus = int64_t{1} << 40U;
+
 constexpr bool is_wide_modulus(int64_t modulus) {
-  return modulus >= kLeastWideModulus && modulus <= int64_t{1} << 40U;
+  return modulus >= kLeastWideModulus && modulus <= kMostWideModulus;
 }
 
 // A constant of this size is taken for a part of a wide modulus, such as its half.

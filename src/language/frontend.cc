@@ -73,7 +73,7 @@ Program analysed(const Variant& variant) {
     }
   }
   std::optional<Narrowing> narrowing;
-  if (const std::optional<int64_t> least = small_number_of(variant, kModulusDefine))
+  if (const std::optional<int64_t> least = wrap_number_of(variant, kModulusDefine))
     narrowing.emplace(wide_counters(variant), *least);
   Program program = lowered(variant, false, narrowing);
   find_computed_mods(program);

@@ -38,7 +38,7 @@ IN_HEADER = {"word": "header", "tail": "Header(seq = sent)"}
 IN_ROUTINE = {"wait": "await (later(tail, taken));"}
 UNWRAPPED = {"wait": """loop {
     var seen: mod WRAP = tail; var end: 0..2 * WRAP = seen < taken ? seen + WRAP : seen;
-    if (end - taken > 0) { break; } }"""}
+    if (end - taken > 0 && end - taken <= SLOTS) { break; } }"""}
 
 
 def ring(tmp_path, **changes):
@@ -72,6 +72,8 @@ def options_of(found):
     (ORDERED | {"room": "sent += 1; sent -= 1;" + SOUND["room"]}, []),
     ({"wait": "await (tail != 0 && tail != taken);"}, []),
     ({"wait": "await ((tail ^ 0x80000000) > (taken ^ 0x80000000));"}, []),  # As signed numbers.
+    (NUMBERING | {"wait": "await ((tail ^ 0x80000000) > (taken ^ 0x80000000));"}, []),
+    ({"wait": "await (tail >= taken ? tail > taken : WRAP - 1 - taken + tail > 0);"}, []),
     ({"wait": "assert(taken <= MESSAGES); await (tail > taken);"}, []),
     ({"wait": "var back: mod WRAP = taken - 1; await (tail > (back + 1) % WRAP);"}, []),  # It wraps at once.
 ])
@@ -123,9 +125,10 @@ def test_a_counter_that_no_length_wraps_starts_near_its_wrap(tmp_path, length, n
     assert status == 0 or result["smaller_sizes"]["near_wrap"]["sizes"]["fabric.wrap"] == 1
 
 
-def test_a_wrap_that_no_copy_can_decide_gives_no_safe(tmp_path):
+@pytest.mark.parametrize("slots", [2, 4])  # Its own sizes are tried last, if it has smaller ones.
+def test_a_wrap_that_no_copy_can_decide_gives_no_safe(tmp_path, slots):
     file = ring(tmp_path, room=SOUND["room"] + " assert(n < 5);", **UNWRAPPED)
-    [result] = run_json("check", file, status=3)
+    [result] = run_json("check", file, f"-DSLOTS={slots}", status=3)
     assert "no copy could show that they survive it" in result["reason"]
 
 
@@ -160,11 +163,21 @@ def test_it_is_told_at_once_and_in_the_result(tmp_path):
     NUMBERING,
     UNWRAPPED,
     UNWRAPPED | NUMBERING,
+    NUMBERING | {"wait": "await (tail - taken != 0);"},
     UNWRAPPED | {"wrap": "100000", "room": SOUND["room"] + " assert(head <= sent);"},
 ])
 def test_code_that_survives_a_wrap_is_safe_wherever_it_comes(tmp_path, changes):
     for flags in [], ["-Dfabric.wrap=1"], ["-Dfabric.wrap=3"]:
         run("check", ring(tmp_path, **changes), *flags, status=0)
+
+
+def test_a_tail_that_atomics_raise_shrinks_with_the_other_counters(tmp_path):
+    text = (ROOT / "bench/deep-bugs/faa-revoke.ring").read_text()
+    assert "const M = 2 * SLOTS;" in text
+    (tmp_path / "a.ring").write_text(text.replace("const M = 2 * SLOTS;", "const M = 1 << 32;"))
+    run("check", tmp_path / "a.ring", status=0)
+    [result] = run_json("check", tmp_path / "a.ring", "-DBUG=2", status=3)
+    assert "where they fail" in result["reason"]
 
 
 def test_a_counter_of_62_bits_never_wraps(tmp_path):
@@ -178,8 +191,8 @@ def test_a_trace_of_fabric_7_keeps_its_own_meaning_of_the_wrap():
     assert "with tail = 1, taken = 0" in one_line(done.stdout).replace("w.", "")
 
 
-def test_the_wrap_is_a_small_number(tmp_path):
-    assert "from 1 to 65535" in run("check", ring(tmp_path), "-Dfabric.wrap=0", status=2).stderr
+def test_the_wrap_is_a_positive_number(tmp_path):
+    assert "must be a number from 1 to" in run("check", ring(tmp_path), "-Dfabric.wrap=0", status=2).stderr
 
 
 LONG = """param MESSAGES = 1048576; fabric { notices = 64; } host tx { } host rx { } qp link: tx <-> rx;

@@ -13,7 +13,7 @@ constexpr uint64_t kGrowthOfACopy = 50;  // It has more messages than the job.
 bool needs_near_wrap(const Stage& stage) { return stage.facts.wrap.is_owed && !stage.options.chosen; }
 
 void try_near_wrap(Turn& turn) {
-  turn.next.wrap = {.tried = turn.errands.try_wraps(turn.stage.submitted->variant, kStatesOfFirstTry)};
+  turn.next.wrap = {.tried = turn.errands.try_wraps(turn.stage.submitted->variant, kStatesOfFirstTry, false)};
 }
 
 Move decide_wraps(Turn& turn) {
@@ -26,7 +26,7 @@ Move decide_wraps(Turn& turn) {
   const uint64_t states = std::min(kGrowthOfACopy * std::max(safe.outcome.states, kStatesOfFirstTry),
                                    std::max(turn.stage.options.limits.max_states, kStatesOfFirstTry));
   Facts facts = turn.stage.facts;
-  facts.wrap = {.tried = turn.errands.try_wraps(turn.stage.submitted->variant, states)};
+  facts.wrap = {.tried = turn.errands.try_wraps(turn.stage.submitted->variant, states, true)};
   safe = turn.stage.with(std::move(facts)).concluded(std::move(safe));
   return Move::kDone;
 }

@@ -25,7 +25,9 @@ namespace {
 
 constexpr int64_t kLongLength = 1009;  // It tells a length from the other constants.
 constexpr int64_t kUnreachedWrap = 16000;
+constexpr int64_t kAmpleFactor = 4;
 constexpr uint64_t kStatesOfALook = 50'000;
+constexpr uint64_t kStatesOfAUsualCopy = 200'000;
 constexpr uint64_t kWordsOfAUsualState = 16;
 
 Sizes with_size(Sizes sizes, std::string_view name, int64_t value) {
@@ -171,11 +173,24 @@ class WrapTrial {
     return narrow && !narrow->undecided.empty() && !moved->violation ? *narrow : *moved;
   }
 
+  // Of random runs alone.
+  std::optional<SmallerViolation> look() const {
+    const auto violation_at = [&](const Sizes& sizes) {
+      const std::optional<Program> copy = copies_.at(sizes);
+      return copy ? violation_of_runs(*copy, sizes) : std::nullopt;
+    };
+    const std::optional<Sizes> sizes =
+        counters_.number_messages ? std::nullopt : narrowed(kAmpleFactor * lap_, 2);
+    std::optional<SmallerViolation> found = sizes ? violation_at(*sizes) : std::nullopt;
+    return found && violation_at(with_size(*sizes, kModulusDefine, kMostWideModulus)) ? std::nullopt : found;
+  }
+
  private:
-  WrapTry decided(const Sizes& sizes) {
+  WrapTry decided(const Sizes& sizes, uint64_t max_states = UINT64_MAX) {
     const std::optional<Program> copy = copies_.at(sizes);
     if (!copy) return {.undecided = fmt::format("it does not compile with {}", options_of_sizes(sizes))};
-    const JobVerdict verdict = decided_in_place(*copy, max_states_ / (1 + copy->words / kWordsOfAUsualState));
+    const JobVerdict verdict =
+        decided_in_place(*copy, std::min(max_states, max_states_) / (1 + copy->words / kWordsOfAUsualState));
     if (verdict.is(Verdict::kSafe)) {
       const std::set<Location> wraps = wraps_of(verdict);
       has_wrapped_all_ = std::ranges::all_of(counters_.sources, [&](const WideCounters::Source& source) {
@@ -192,35 +207,53 @@ class WrapTrial {
             .is_worth_repeating = verdict.outcome.cause == Cause::kStateLimit};
   }
 
-  // It goes a whole lap beyond the last wrap.
-  std::optional<Sizes> narrowed(int64_t least) const {
+  // It goes so many laps beyond the last wrap.
+  std::optional<Sizes> narrowed(int64_t least, int64_t laps) const {
     const int64_t largest = language::Narrowing(counters_, least).largest();
-    std::optional<Sizes> sizes = largest == 0 ? std::nullopt : copies_.lengthened(sizes_, largest + 2 * lap_);
+    std::optional<Sizes> sizes =
+        largest == 0 ? std::nullopt : copies_.lengthened(sizes_, largest + laps * lap_);
     if (sizes) sizes = with_size(*sizes, kModulusDefine, least);
     return sizes && copies_.at(*sizes) ? sizes : std::nullopt;
   }
 
-  // These two give nothing if their copy cannot speak for the variant.
-  std::optional<WrapTry> with_small_modulus() {
-    constexpr int64_t kAmpleFactor = 4;
-    const int64_t least = 2 * lap_ + 1;
-    const std::optional<Sizes> sizes = narrowed(least);
-    if (!sizes) return {};
-    WrapTry tried = decided(*sizes);
-    if (!tried.violation) return tried;
-    if (decided(with_size(*sizes, kModulusDefine, kLeastWideModulus - 1)).violation) return {};
-    // Its counters may get further apart than the text shows.
-    const std::optional<Sizes> ample = narrowed(kAmpleFactor * least);
-    return ample && decided(*ample).is_safe() ? WrapTry() : tried;
+  // Its states can grow with a high power of the length. Then a lean copy will do, but a violation of that
+  // may come of its tight modulus.
+  WrapTry decided_or_lean(const Sizes& sizes) {
+    WrapTry tried = decided(sizes, kStatesOfAUsualCopy);
+    if (!tried.is_worth_repeating) return tried;
+    const std::optional<Sizes> lean = narrowed(2 * lap_, 1);
+    WrapTry of_lean = lean ? decided(*lean) : tried;
+    return !lean || of_lean.violation ? decided(sizes) : of_lean;
   }
 
-  // Half way, the ring may be full at the wrap. But some counters rise only once in many messages.
+  // These two give nothing if their copy cannot speak for the variant.
+  std::optional<WrapTry> with_small_modulus() {
+    const int64_t least = 2 * lap_ + 1;
+    for (const int64_t laps : {0, 2}) {  // Some bugs need the last message to come at the wrap.
+      const std::optional<Sizes> sizes = narrowed(least, laps);
+      if (!sizes) return {};
+      WrapTry tried = laps == 0 ? decided(*sizes, kStatesOfALook) : decided_or_lean(*sizes);
+      if (!tried.violation && laps == 0) continue;
+      if (!tried.violation) return tried;
+      if (decided(with_size(*sizes, kModulusDefine, kMostWideModulus), kStatesOfAUsualCopy).violation)
+        return {};
+      // Its counters may get further apart than the text shows.
+      const std::optional<Sizes> ample = narrowed(kAmpleFactor * least, laps);
+      if (!ample || !decided(*ample).is_safe()) return tried;
+    }
+    return WrapTry();
+  }
+
+  // Half way, the ring may be full at the wrap. But some counters rise only once in many messages, and signed
+  // ones wrap half way round.
   std::optional<WrapTry> with_moved_start() {
     constexpr int64_t kLaps = 3;
+    if (counters_.moduli.empty()) return WrapTry();
     const Sizes sizes = copies_.lengthened(sizes_, kLaps * lap_).value_or(sizes_);
     const int64_t length = sizes == sizes_ ? copies_.own_length() : kLaps * lap_;
     WrapTry all;
-    for (const int64_t wrap : {std::clamp<int64_t>(length / 2, 2, kLongLength), int64_t{1}}) {
+    const int64_t half_way = std::clamp<int64_t>(length / 2, 2, kLongLength);
+    for (const int64_t wrap : {half_way, int64_t{1}, *counters_.moduli.begin() / 2 + half_way}) {
       WrapTry tried = decided(with_size(sizes, kWrapDefine, wrap));
       if (tried.violation && decided(with_size(sizes, kWrapDefine, kUnreachedWrap)).violation) return {};
       if (tried.violation) return tried;
@@ -244,16 +277,18 @@ bool owes_try_of_wrap(const Program& job) {
   return wide_counters(job.variant).feel_wrap;
 }
 
-// Smaller sizes may lose a bug, so the job's own get at least a look.
-WrapTry try_wraps(const Program& job, uint64_t max_states) try {
+// Smaller sizes may lose a bug, so the job's own get at least a look. They take long, so the job goes first.
+WrapTry try_wraps(const Program& job, uint64_t max_states, bool is_last) try {
   const Copies copies(job);
   if (!copies.counters_of_long(copies.own()).feel_wrap) return {};
   const std::optional<Sizes> smaller = copies.smaller();
   WrapTry small = WrapTrial(copies, smaller.value_or(copies.own()), max_states).make();
   if (!smaller || small.violation) return small;
-  WrapTry own = WrapTrial(copies, copies.own(), small.is_safe() ? kStatesOfALook : max_states).make();
-  own.is_worth_repeating |= small.is_worth_repeating;
-  return small.is_safe() && !own.violation ? small : own;
+  WrapTrial own(copies, copies.own(), max_states);
+  if (small.is_safe()) return {own.look()};
+  if (is_last) return own.make();
+  small.is_worth_repeating = true;
+  return small;
 } catch (const InputError& error) {
   return {.undecided = error.what()};
 }

@@ -12,7 +12,7 @@ struct JobVerdict;
 struct WrapTry {
   std::optional<SmallerViolation> violation;
   std::string undecided;            // Why, as a clause.
-  bool is_worth_repeating = false;  // It lacked states, or its process failed.
+  bool is_worth_repeating = false;  // After a `safe`, with more states and its own sizes.
 
   bool is_safe() const { return !violation && undecided.empty(); }
 };
@@ -21,7 +21,7 @@ struct WrapTry {
 bool owes_try_of_wrap(const Program& job);
 
 // Each copy may have so many states.
-WrapTry try_wraps(const Program& job, uint64_t max_states);
+WrapTry try_wraps(const Program& job, uint64_t max_states, bool is_last);
 
 // Whether the runs of that `safe` have themselves shown what the try has left open.
 bool has_own_wraps(const JobVerdict& safe, const WrapTry& tried);

@@ -43,7 +43,7 @@ class MovedStart {
 
  private:
   int64_t start_of(int64_t value, int64_t modulus) const {
-    return (value % modulus - wrap_ + 2 * modulus) % modulus;
+    return (value % modulus - wrap_ % modulus + 2 * modulus) % modulus;
   }
 
   void move_start_of(uint32_t index) {
@@ -173,18 +173,17 @@ class MovedStart {
 
 }  // namespace
 
-std::optional<int64_t> small_number_of(const Variant& variant, std::string_view define) {
+std::optional<int64_t> wrap_number_of(const Variant& variant, std::string_view define) {
   const auto given = variant.defines.find(std::string(define));
   if (given == variant.defines.end()) return {};
   const std::optional<int64_t> number = parse_integer(given->second);
-  if (number.value_or(0) < 1 || *number >= kLeastWideModulus)
-    throw InputError(
-        fmt::format("error: -D {} must be a number from 1 to {}", define, kLeastWideModulus - 1));
+  if (number.value_or(0) < 1 || *number > kMostWideModulus)
+    throw InputError(fmt::format("error: -D {} must be a number from 1 to {}", define, kMostWideModulus));
   return number;
 }
 
 void start_near_wraps(Program& program) {
-  const std::optional<int64_t> wrap = small_number_of(program.variant, kWrapDefine);
+  const std::optional<int64_t> wrap = wrap_number_of(program.variant, kWrapDefine);
   if (!wrap) return;
   constexpr uint32_t kLastFabricWithOldWraps = 7;
   if (program.variant.fabric <= kLastFabricWithOldWraps) {

@@ -46,7 +46,7 @@ void simplify_flow(const Program& program, Thread& thread);
 void find_computed_mods(Program& program);
 
 // Of kWrapDefine or kModulusDefine, if it is given. Throws InputError.
-std::optional<int64_t> small_number_of(const Variant& variant, std::string_view define);
+std::optional<int64_t> wrap_number_of(const Variant& variant, std::string_view define);
 
 // Heeds kWrapDefine. The flow must be simplified. Throws InputError.
 void start_near_wraps(Program& program);
