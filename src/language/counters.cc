@@ -180,6 +180,38 @@ bool CounterFlow::multiplies_itself(const Flow& flow, const std::vector<bool>& b
   return wraps && multiplies && types_[flow.to].notation == kNone;
 }
 
+// Of a plain range that rises, whose top the text tests for, and that is set back. Otherwise 0.
+int64_t CounterFlow::modulus_by_hand(uint32_t cell) const {
+  const Type& type = types_[cell];
+  const auto is_length = [&](const Stream& stream) { return type.high <= int64_t{stream.messages} + 1; };
+  if (type.wraps || type.low != 0 || type.high > kMostWideModulus || !is_wide_modulus(type.high + 1) ||
+      type.notation != kNone || type.sequence != kNone || std::ranges::any_of(program_.streams, is_length))
+    return 0;
+  const auto is_top = [&](ExprId id) {
+    const Expr& top = program_.exprs[id];
+    return top.op == Op::kConst && top.value >= type.high - 1 && top.value <= type.high + 1;
+  };
+  const auto is_zero = [&](ExprId id) {
+    return program_.exprs[id].op == Op::kConst && program_.exprs[id].value == 0;
+  };
+  int resets = cell < program_.arrays.size() ? 0 : -1;  // A variable's first is its declaration.
+  for (const Flow& flow : flows_) {
+    if (flow.to != cell || flow.value == kNone) continue;
+    const Expr& value = program_.exprs[flow.value];
+    resets += is_zero(value.op == Op::kFit ? value.a : flow.value) ? 1 : 0;
+    for_each_part(program_, flow.value, [&](const Expr& part) {
+      if ((part.op == Op::kCond && (is_zero(part.b) || is_zero(part.c))) ||
+          (part.op == Op::kSub && is_top(part.b)))
+        resets += 2;
+    });
+  }
+  const auto tests_top = [&](const Expr& test) {
+    return is_comparison(test.op) && (is_top(test.a) || is_top(test.b));
+  };
+  if (resets < 1 || std::ranges::none_of(program_.exprs, tests_top)) return 0;
+  return type.high % 2 == 0 ? type.high : type.high + 1;  // It may hold its modulus for a moment.
+}
+
 void CounterFlow::find_rising() {
   is_hash_.resize(types_.size());
   std::vector<std::set<uint32_t>> next(types_.size());
@@ -209,6 +241,10 @@ void CounterFlow::find_rising() {
       continue;
     }
     rising.push_back(flow.to);
+    if (const int64_t modulus = modulus_by_hand(flow.to)) {
+      by_hand_[flow.to] = modulus;
+      found_.moduli.insert(modulus);
+    }
     const Type& type = types_[flow.to];
     if (type.wraps && is_wide_modulus(type.high + 1)) {
       note_source(program_.points.mods[type.mod].where, signs[index]);
@@ -263,6 +299,7 @@ CounterShape CounterFlow::of(uint32_t thread, ExprId id) const {
 
 CounterShape CounterFlow::given_by(const Flow& flow) const {
   if (is_hash_[flow.to]) return {};
+  if (by_hand_.contains(flow.to)) return reduced({.counts = 1}, by_hand_.at(flow.to));
   return stored(flow.from != kNone ? cells_[flow.from] : of(flow.thread, flow.value), types_[flow.to]);
 }
 

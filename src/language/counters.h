@@ -3,6 +3,7 @@
 // Immutable once made, and so thread-safe.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -94,6 +95,7 @@ class CounterFlow {
   void add_flows(uint32_t thread, const Instruction& at);
   void add_sources(const Flow& flow, ExprId id, std::set<uint32_t>& cells, int& signs) const;
   bool multiplies_itself(const Flow& flow, const std::vector<bool>& behind) const;
+  int64_t modulus_by_hand(uint32_t cell) const;
   void find_rising();
   CounterShape given_by(const Flow& flow) const;
   bool settle();
@@ -113,6 +115,7 @@ class CounterFlow {
   std::vector<bool> is_hash_;
   std::vector<bool> rises_;
   std::vector<CounterShape> cells_;
+  std::map<uint32_t, int64_t> by_hand_;  // The moduli of such cells.
   std::vector<Flow> flows_;
   std::vector<std::pair<Location, Location>> assertions_;
   WideCounters found_;

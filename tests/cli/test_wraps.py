@@ -13,7 +13,7 @@ RING = """%(kind)s MESSAGES = 5; const WRAP = %(wrap)s; %(kind)s SLOTS = 2; fabr
       %(loop)s {
         %(room)s
         write(link, rx.slot[%(n)s %% SLOTS], %(n)s + 1, signaled = false);
-        sent = (sent + 1) %(reduced)s;
+        %(raise_sent)s
         write(link, rx.%(word)s, %(tail)s);
         poll(link);
       }
@@ -23,16 +23,18 @@ RING = """%(kind)s MESSAGES = 5; const WRAP = %(wrap)s; %(kind)s SLOTS = 2; fabr
       loop {
         %(wait)s
         deliver(messages, slot[taken %% SLOTS]);
-        taken = (taken + 1) %(reduced)s;
+        %(raise_taken)s
         write(link, tx.head, taken);
         poll(link);
       }
     }"""
-SOUND = {"kind": "param", "wrap": "1 << 32", "type": "mod WRAP", "reduced": "", "fabric": "",
+SOUND = {"kind": "param", "wrap": "1 << 32", "type": "mod WRAP", "step": "X += 1;", "fabric": "",
          "loop": "for (n in 0..MESSAGES - 1)", "n": "n", "room": "await ((sent - head) % WRAP < SLOTS);",
          "word": "tail", "tail": "sent", "wait": "await (tail != taken);"}
 ORDERED = {"wait": "await (tail > taken);"}
-BY_REMAINDER = {"type": "0..WRAP - 1", "reduced": "% WRAP"}
+BY_REMAINDER = {"type": "0..WRAP - 1", "step": "X = (X + 1) % WRAP;"}
+BY_CHOICE = {"type": "0..WRAP - 1", "step": "X = X == WRAP - 1 ? 0 : X + 1;"}
+BY_RESET = {"type": "0..WRAP", "step": "X += 1; if (X >= WRAP) { X = 0; }"}
 NUMBERING = {"loop": "while (sent < MESSAGES)", "n": "sent"}  # The counter is the message's number too.
 IN_HEADER = {"word": "header", "tail": "Header(seq = sent)"}
 IN_ROUTINE = {"wait": "await (later(tail, taken));"}
@@ -42,7 +44,9 @@ UNWRAPPED = {"wait": """loop {
 
 
 def ring(tmp_path, **changes):
-    (tmp_path / "a.ring").write_text(RING % (SOUND | changes))
+    parts = SOUND | changes
+    parts |= {f"raise_{name}": parts["step"].replace("X", name) for name in ("sent", "taken")}
+    (tmp_path / "a.ring").write_text(RING % parts)
     return tmp_path / "a.ring"
 
 
@@ -59,6 +63,8 @@ def options_of(found):
     (ORDERED | {"kind": "const", "wrap": "100000"}, []),
     ({"fabric": "cpu = arm;", "wait": "await (tail > taken); load_fence;"}, []),
     (ORDERED | BY_REMAINDER, []),
+    (ORDERED | BY_CHOICE, []),
+    (ORDERED | BY_RESET, []),
     ({"wait": "await (taken + 1 <= tail);"}, ["-DMESSAGES=400", "-DSLOTS=128", "--max-states=100"]),
     ({"room": "await (sent - head < SLOTS);"}, []),
     ({"room": "await (n < head + SLOTS);"}, []),
@@ -160,6 +166,8 @@ def test_it_is_told_at_once_and_in_the_result(tmp_path):
     {"wait": "await (((tail - taken) << 32) >> 32 > 0);"},
     IN_HEADER | {"wait": "await (header.seq != taken);"},
     BY_REMAINDER,
+    BY_CHOICE,
+    BY_RESET,
     NUMBERING,
     UNWRAPPED,
     UNWRAPPED | NUMBERING,
