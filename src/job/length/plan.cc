@@ -94,8 +94,8 @@ void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& out
     for (const std::string& phrase : model_limits(fixed)) {
       if (std::ranges::count(progress_.assumed, phrase) == 0) progress_.assumed.push_back(phrase);
     }
-    const std::vector<std::string> general = claims_of(program_);
-    for (const std::string& claim : claims_of(fixed)) {
+    const std::vector<std::string> general = claims_of(program_, nullptr);
+    for (const std::string& claim : claims_of(fixed, nullptr)) {
       const std::string own =
           fmt::format("For some {} below {}: {}", length_name(program_), least_length(program_), claim);
       if (std::ranges::count(general, claim) == 0 && std::ranges::count(progress_.claims, own) == 0)
