@@ -27,6 +27,6 @@ Over the 40 rings of `tests/cli/test_wraps.py`, a job with its tries takes about
 
 ## What is still not tried
 
-- A plain range that is wrapped by hand, if that is done in another variable or a routine, or if no length wraps it.
+- A plain range that is wrapped by hand, if no length wraps it.
 - A wrap of fewer than 16 bits, as in `(tail & 0xff) > (taken & 0xff)`.
 - A counter that no length wraps, if the variant relies on its start so that the control fails. Its `safe` is true of every length, and has the caveat that nothing wrapped.

@@ -1,6 +1,6 @@
 # Some counters are not tried at their wrap
 
-State: open
+State: fixed
 
 **Found by** the author of [the new tries](../wraps-without-guessing.md#what-is-still-not-tried) (a model).
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Only a `mod` type, a `%` or a mask marks a counter.
 
-**Fix.** Not tried.
+**Fix.** A wide range that rises, whose top the text tests for and that is set back, is a counter too. The moved start also passes the half of the modulus, where a signed comparison fails.
 
-**Test.** `test_a_counter_that_is_wrapped_by_hand_is_tried_at_its_wrap`, which is expected to fail.
+**Test.** In `tests/cli/test_wraps.py`, `test_a_word_that_is_wrapped_by_hand_is_tried_though_its_length_is_no_parameter`, and the rows with `BY_CHOICE`, `BY_RESET` and `0x80000000`.

@@ -180,41 +180,54 @@ bool CounterFlow::multiplies_itself(const Flow& flow, const std::vector<bool>& b
   return wraps && multiplies && types_[flow.to].notation == kNone;
 }
 
-// Of a plain range that rises, whose top the text tests for, and that is set back. Otherwise 0.
-int64_t CounterFlow::modulus_by_hand(uint32_t cell) const {
-  const Type& type = types_[cell];
+// Of a plain range on that cycle of rising cells, if the text tests for its top, and sets the cycle back.
+// Otherwise 0.
+int64_t CounterFlow::modulus_by_hand(const Type& type, const std::vector<bool>& cycle) const {
   const auto is_length = [&](const Stream& stream) { return type.high <= int64_t{stream.messages} + 1; };
   if (type.wraps || type.low != 0 || type.high > kMostWideModulus || !is_wide_modulus(type.high + 1) ||
       type.notation != kNone || type.sequence != kNone || std::ranges::any_of(program_.streams, is_length))
     return 0;
-  const auto is_top = [&](ExprId id) {
-    const Expr& top = program_.exprs[id];
-    return top.op == Op::kConst && top.value >= type.high - 1 && top.value <= type.high + 1;
+  const auto is_near = [&](ExprId id, int64_t number, int64_t distance) {
+    const Expr& expr = program_.exprs[id];
+    const Expr& value = expr.op == Op::kFit ? program_.exprs[expr.a] : expr;
+    return value.op == Op::kConst && value.value >= number - distance && value.value <= number + distance;
   };
-  const auto is_zero = [&](ExprId id) {
-    return program_.exprs[id].op == Op::kConst && program_.exprs[id].value == 0;
-  };
-  int resets = cell < program_.arrays.size() ? 0 : -1;  // A variable's first is its declaration.
+  const auto is_top = [&](ExprId id) { return is_near(id, type.high, 1); };
+  const auto is_zero = [&](ExprId id) { return is_near(id, 0, 0); };
+  bool is_set_back = false;
+  std::set<uint32_t> declared;
   for (const Flow& flow : flows_) {
-    if (flow.to != cell || flow.value == kNone) continue;
-    const Expr& value = program_.exprs[flow.value];
-    resets += is_zero(value.op == Op::kFit ? value.a : flow.value) ? 1 : 0;
+    if (!cycle[flow.to] || flow.value == kNone) continue;
+    // The first value of a named variable is that of its declaration.
+    const bool is_named = flow.to >= program_.arrays.size() && types_[flow.to].low != kEverything.low;
+    const bool declares = is_named && declared.insert(flow.to).second;
+    is_set_back |= is_zero(flow.value) && !declares;
     for_each_part(program_, flow.value, [&](const Expr& part) {
-      if ((part.op == Op::kCond && (is_zero(part.b) || is_zero(part.c))) ||
-          (part.op == Op::kSub && is_top(part.b)))
-        resets += 2;
+      is_set_back |= (part.op == Op::kCond && (is_zero(part.b) || is_zero(part.c))) ||
+                     (part.op == Op::kSub && is_top(part.b));
     });
   }
   const auto tests_top = [&](const Expr& test) {
     return is_comparison(test.op) && (is_top(test.a) || is_top(test.b));
   };
-  if (resets < 1 || std::ranges::none_of(program_.exprs, tests_top)) return 0;
+  if (!is_set_back || std::ranges::none_of(program_.exprs, tests_top)) return 0;
   return type.high % 2 == 0 ? type.high : type.high + 1;  // It may hold its modulus for a moment.
+}
+
+void CounterFlow::find_wraps_by_hand(const std::vector<bool>& behind, std::vector<bool> cycle) {
+  for (uint32_t cell = 0; cell < cycle.size(); ++cell) cycle[cell] = cycle[cell] && behind[cell];
+  for (uint32_t cell = 0; cell < cycle.size(); ++cell) {
+    if (const int64_t modulus = cycle[cell] ? modulus_by_hand(types_[cell], cycle) : 0) {
+      by_hand_[cell] = modulus;
+      found_.moduli.insert(modulus);
+    }
+  }
 }
 
 void CounterFlow::find_rising() {
   is_hash_.resize(types_.size());
   std::vector<std::set<uint32_t>> next(types_.size());
+  std::vector<std::set<uint32_t>> previous(types_.size());
   std::vector<std::set<uint32_t>> sources(flows_.size());
   std::vector<int> signs(flows_.size());
   for (size_t index = 0; index < flows_.size(); ++index) {
@@ -224,6 +237,7 @@ void CounterFlow::find_rising() {
     if (flow.from != kNone && flow.value != kNone) signs[index] = kAdds;
     add_sources(flow, flow.value, sources[index], signs[index]);
     for (const uint32_t cell : sources[index]) next[cell].insert(flow.to);
+    previous[flow.to].insert(sources[index].begin(), sources[index].end());
   }
   std::vector<uint32_t> rising;
   const auto note_source = [&](Location where, int sign) {
@@ -241,10 +255,7 @@ void CounterFlow::find_rising() {
       continue;
     }
     rising.push_back(flow.to);
-    if (const int64_t modulus = modulus_by_hand(flow.to)) {
-      by_hand_[flow.to] = modulus;
-      found_.moduli.insert(modulus);
-    }
+    find_wraps_by_hand(behind, cells_behind(previous, {flow.to}));
     const Type& type = types_[flow.to];
     if (type.wraps && is_wide_modulus(type.high + 1)) {
       note_source(program_.points.mods[type.mod].where, signs[index]);

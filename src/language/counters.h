@@ -95,7 +95,8 @@ class CounterFlow {
   void add_flows(uint32_t thread, const Instruction& at);
   void add_sources(const Flow& flow, ExprId id, std::set<uint32_t>& cells, int& signs) const;
   bool multiplies_itself(const Flow& flow, const std::vector<bool>& behind) const;
-  int64_t modulus_by_hand(uint32_t cell) const;
+  int64_t modulus_by_hand(const Type& type, const std::vector<bool>& cycle) const;
+  void find_wraps_by_hand(const std::vector<bool>& behind, std::vector<bool> cycle);
   void find_rising();
   CounterShape given_by(const Flow& flow) const;
   bool settle();

@@ -188,6 +188,18 @@ def test_a_tail_that_atomics_raise_shrinks_with_the_other_counters(tmp_path):
     assert "where they fail" in result["reason"]
 
 
+def test_a_word_that_is_wrapped_by_hand_is_tried_though_its_length_is_no_parameter(tmp_path):
+    (tmp_path / "a.ring").write_text("""const LAST = 65535; fabric { cpu = sc; }
+        host h { mem posted: 0..LAST; } stream jobs: 6;
+        process giver on h { for (n in 1..6) { posted = posted == LAST ? 0 : posted + 1; } }
+        process taker on h {
+          var taken: 0..LAST;
+          for (n in 1..6) { await (posted > taken); taken = taken == LAST ? 0 : taken + 1; deliver(jobs, n); }
+        }""")
+    [result] = run_json("check", tmp_path / "a.ring", status=3)
+    assert "where they fail" in result["reason"]
+
+
 def test_a_counter_of_62_bits_never_wraps(tmp_path):
     file = ring(tmp_path, **ORDERED)
     file.write_text(file.read_text().replace("1 << 32", "1 << 62"))

@@ -14,18 +14,6 @@ def test_an_exemption_that_comes_and_goes_hides_no_starvation(tmp_path):
     expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
 
 
-@known_bug("070-new-counters-that-are-not-tried")
-def test_a_counter_that_is_wrapped_by_hand_is_tried_at_its_wrap(tmp_path):
-    text = """param LAST = 65535; fabric { cpu = sc; } host h { mem posted: 0..LAST; } stream jobs: 6;
-        process giver on h { for (n in 1..6) { posted = posted == LAST ? 0 : posted + 1; } }
-        process taker on h {
-          var taken: 0..LAST;
-          for (n in 1..6) { await (posted > taken); taken = taken == LAST ? 0 : taken + 1; deliver(jobs, n); }
-        }"""
-    assert check(tmp_path, text, "-DLAST=3")["verdict"] == "violation"
-    expect(check(tmp_path, text)["verdict"] == "safe", right=False, known=True)
-
-
 @known_bug("verdicts-default-bounds-decide")
 def test_a_send_queue_of_no_stated_size_may_be_short(tmp_path):
     text = """fabric { } host a { } host b { mem x: 0..3; } qp link: a <-> b;
