@@ -9,11 +9,13 @@ So a `restore` on one stopped coordinator voided every token, where 0.7.0 did no
 
 Each coordinator now notes in its folder, as `home`, which `cluster.json` it runs with. The command asks that cluster, with a read-only token that it signs with `coordinator.key`. If it is refused, it fails with status 2 and leaves no word.
 The note counts only in the place where it was written, since a copy of the folder may be meant for a cluster of its own.
+A tester of the store (a model) then showed that a `RINGCHECK_CLUSTER` of another cluster overrode the note. Now only a typed `--cluster` does.
 
 **It was dropped for ever under `up`.** A damaged disk without its mark takes only a `restore` that comes after the refusal has warned of that. The gate took that to mean "after this process started", but `up` stops its nodes when they refuse, and then names the same `restore` again.
 The gate now deletes the early word, notes that it has warned, and takes any later one.
 
 **Left.** A folder that has moved, or that only an older release has run in, knows no cluster. Without `--cluster` the command then says that it asked nobody, and its word takes effect.
+So it does if the other two happen not to serve while it asks, as when one is paused: it then strikes when its coordinator starts.
 
 **Cost.** Two small files. A user who can neither read `coordinator.key` nor show a token cannot restore beside a known cluster.
 

@@ -44,10 +44,20 @@ void point_at(const fs::path& link, const fs::path& target) {
   std::error_code ignored;
   fs::create_directories(link.parent_path(), ignored);
   fs::remove(link, ignored);
-  fs::create_symlink(target.filename(), link, ignored);
+  fs::create_symlink(target.parent_path() == link.parent_path() ? target.filename() : target, link, ignored);
 }
 
 fs::path link_back_from(const fs::path& bookmark) { return bookmark.string() + ".of"; }
+fs::path link_to_file_of(const fs::path& bookmark) { return bookmark.string() + ".file"; }
+
+// A folder of `up` and its copy can take turns on the same ports, and each has its own disks.
+bool are_of_two_folders(const fs::path& one, const fs::path& other) {
+  const fs::path first = one.parent_path() / "coordinator-0";
+  const fs::path second = other.parent_path() / "coordinator-0";
+  std::error_code ignored;
+  return !other.empty() && exists(first, ignored) && exists(second, ignored) &&
+         !equivalent(first, second, ignored);
+}
 
 }  // namespace
 
@@ -61,13 +71,16 @@ fs::path bookmark_path(const fs::path& file, const ClusterFile& cluster) {
   const std::string addresses = nlohmann::json(cluster).at("coordinators").dump();
   fs::path own = path_for(name);
   const fs::path last_used = path_for(key_of_authority(cluster) + addresses);
-  if (const fs::path last = target_of(last_used); !last.empty() && last != own) {
+  fs::path last = target_of(last_used);
+  if (last.empty()) last = target_of(path_for(cluster.authority + addresses));  // As 0.7.0 named it.
+  if (!last.empty() && last != own && !are_of_two_folders(name, target_of(link_to_file_of(last)))) {
     const bool is_still_ours = target_of(link_back_from(last)) == last_used;
     BookmarkFile::inherit(last, own,
                           is_still_ours ? fs::copy_options::update_existing : fs::copy_options::none);
   }
   point_at(last_used, own);
   point_at(link_back_from(own), last_used);
+  point_at(link_to_file_of(own), name);
   const fs::path of_release_050 = path_for(name + addresses);
   BookmarkFile::inherit(of_release_050, own);
   return own;

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_cluster import COORDINATORS, RINGCHECK, eventually
+from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
 from test_founding import found, lose_all_disks
 from test_gate import assert_everyone_has, obey, refusal, save_job
 from test_operator import await_restore, back_up, put_in, start
@@ -189,3 +189,19 @@ def test_a_command_is_a_witness_though_its_cluster_file_has_moved(start_cluster,
     is_same = json.loads(moved.read_text())["authority"] == json.loads(cluster.file.read_text())["authority"]
     assert is_same == (how != "signed afresh")
     assert WENT_BACK in cluster.run("status", "--cluster", moved, token=cluster.admin_token()).stderr
+
+
+def test_a_copy_that_took_a_turn_on_the_same_ports_does_not_shut_its_original(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    assert cluster.run("status").returncode == 0
+    cluster.down()
+    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("sockets"))
+    copy = LocalCluster(tmp_path / "copy", cluster.port)
+    try:
+        copy.up()
+        assert copy.run("token", "ada", "--revoke").returncode == 0
+        assert copy.run("status").returncode == 0
+    finally:
+        copy.down()
+    cluster.up()
+    assert cluster.run("token", "bob", "--revoke").returncode == 0

@@ -307,6 +307,8 @@ def test_nor_does_one_that_is_given_no_cluster_or_no_good_token(cluster, tmp_pat
     restore = "restore", "--dir", folder(cluster, 0)
     assert "has no effect" in subprocess.check_output([RINGCHECK, *restore], text=True)
     assert "has no effect" in cluster.run(*restore, token="void").stdout
+    of_another = {**os.environ, "RINGCHECK_CLUSTER": str(tmp_path / "another.json")}
+    assert "has no effect" in subprocess.check_output([RINGCHECK, *restore], text=True, env=of_another)
     without_keys = shutil.copy(cluster.file, tmp_path)
     for token in "void", None:
         assert cluster.run(*restore, "--cluster", without_keys, token=token).returncode == 2

@@ -2,6 +2,7 @@
 // gate.
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <thread>
 
 #include "base/error.h"
@@ -103,7 +104,10 @@ std::string passing_token(const ClusterFile& cluster) try {
 // Asks each coordinator once. A stopped one cannot tell later whether the other two were working now. Throws
 // if a cluster is known, but this user cannot ask it.
 bool is_seen_to_serve(ClientOptions options, const std::filesystem::path& dir) {
-  if (const auto noted = coordinator::noted_cluster_file(dir); options.cluster.empty() && exists(noted))
+  // The variable may be meant for another cluster.
+  const char* const of_shell = std::getenv("RINGCHECK_CLUSTER");
+  const bool is_typed = !options.cluster.empty() && (of_shell == nullptr || options.cluster != of_shell);
+  if (const auto noted = coordinator::noted_cluster_file(dir); !is_typed && exists(noted))
     options.cluster = noted;
   if (options.cluster.empty()) {
     print_note("No cluster is named, so nobody was asked whether the other coordinators work.");
@@ -113,6 +117,7 @@ bool is_seen_to_serve(ClientOptions options, const std::filesystem::path& dir) {
   options.token = passing_token(read_cluster_file(options.cluster));
   try {
     Client(options).get_bytes("/jobs?limit=1");
+    print_note(fmt::format("The cluster of {} serves.", printable(options.cluster)));
     return true;
   } catch (const ApiError& error) {
     if (error.code == "unreachable") return false;

@@ -82,7 +82,9 @@ bool leaves_covers_to_search(const Program& job, const Survey& survey, const Sea
 
 // Gives whether the job has its verdict.
 bool induce(Turn& turn, const Survey& survey, uint64_t effort) {
-  Confirmed confirmed = attempted(turn, survey, effort);
+  Confirmed confirmed;
+  if (const auto failure = turn.errands.failure_of([&] { confirmed = attempted(turn, survey, effort); }))
+    confirmed.induction.why_not = *failure;
   if (confirmed.induction.is_proof() && leaves_covers_to_search(*turn.stage.job, survey, confirmed.outcome))
     confirmed.induction.why_not =
         "an invariant was found, but only a search can tell if each cover is reached";
