@@ -1,5 +1,6 @@
 // What an error at either end does to a direction.
 #include "compiler/code/native_rule.h"
+#include "language/doorbells.h"
 #include "language/failures.h"
 
 namespace ringcheck::compiler {
@@ -247,10 +248,12 @@ void fire_stop(const Writing& at, Value /*choice*/) {
   Value shows = 0;  // See "A stop" in merge/dead/dead_values.cc.
   for (const EndId end : ends) {
     const DirectionLayout& state = at.layout.directions[end];
-    const Value has_pool = has_own_pool(at.program, end) ? state.serving.get(at.code) : 0;
+    const Value has_receives = has_own_pool(at.program, end) || doorbell_at(at.program, end) != kNone
+                                   ? state.serving.get(at.code)
+                                   : 0;
     shows = shows || (state.dying.get(at.code) &&
                       (!at.plan.reductions.applies(Reduction::kDeadValues) || !at.directions[end].error() ||
-                       at.directions[peer_of(end)].would_keep_accepted() || has_pool));
+                       at.directions[peer_of(end)].would_keep_accepted() || has_receives));
   }
   at.code.leave_if(!shows, kNotEnabled);
   int64_t wakes = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "language/doorbells.h"
 #include "merge/action.h"
 #include "merge/lanes.h"
 #include "reference/fabric/rules.h"
@@ -307,8 +308,9 @@ class MergedSteps {
   // See "A stop" in merge/dead/dead_values.cc.
   bool would_stop_show(EndId id) const {
     const EndState& end = state_.ends[id];
-    return end.dying && (!end.error || rules::has_accepted(state_, id) ||
-                         (end.serving && has_own_pool(plan_.program, id)));
+    return end.dying &&
+           (!end.error || rules::has_accepted(state_, id) ||
+            (end.serving && (has_own_pool(plan_.program, id) || doorbell_at(plan_.program, id) != kNone)));
   }
 
   void offer_stop(Step stop) const {
