@@ -22,7 +22,7 @@ process worker[i in 2] on rx {
     if (has_notice(q)) {
       recv(q);
       count += 1;
-      if (count == MESSAGES) { stop = true; }
+      if (count == MESSAGES) { store_fence; stop = true; }
     }
   }
   while (!stop) {

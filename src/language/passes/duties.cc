@@ -65,8 +65,9 @@ void complete_names_of_goals(Program& program) {
   std::vector<Instruction*> begun;
   for (Thread& thread : program.threads) {
     for (Instruction& at : thread.code) {
-      if (at.code == Code::kProgress)
-        at.text.ends_with('[') ? begun.push_back(&at) : void(whole.insert(at.text));
+      if (at.code != Code::kProgress) continue;
+      const bool is_own = at.text.empty() && !program.old.threads_own_their_goals;
+      at.text.ends_with('[') ? begun.push_back(&at) : void(whole.insert(is_own ? thread.name : at.text));
     }
   }
   for (Instruction* at : begun) {

@@ -95,6 +95,46 @@ bool can_miss_post(const Program& program, const Thread& self, const Instruction
          });
 }
 
+// Whether a test of another thread could still find what the `poll` or `recv` takes.
+bool can_find_taken(const Program& program, const Thread& self, const Instruction& call) {
+  const auto finds = [&](const Instruction& at) {
+    return at.code == (call.code == Code::kPoll ? Code::kHasCompletion : Code::kHasNotice) &&
+           std::ranges::find_first_of(call.pick.ids, at.pick.ids) != call.pick.ids.end();
+  };
+  return (call.code == Code::kPoll || call.code == Code::kRecv) &&
+         std::ranges::any_of(program.threads, [&](const Thread& other) {
+           return &other != &self && std::ranges::any_of(other.code, finds);
+         });
+}
+
+// By pc: it can wait behind something that the store buffer would not hold it behind. That is an earlier
+// call, which ends in a store; or on Arm, a store that a newer one has passed.
+std::vector<bool> behind_unlisted_stores(const Program& program, const Thread& thread) {
+  std::vector<bool> follows(thread.code.size());
+  for (const Instruction& at : thread.code) {
+    if (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv ||
+        (at.code == Code::kStore && program.cpu == Cpu::kArm))
+      follows[at.next] = true;
+  }
+  spread(thread, true, of(Condition::kStoresCommitted), follows);
+  return follows;
+}
+
+// By thread and pc: it is a post or a call of one of those kinds.
+std::vector<std::vector<bool>> find_missable_calls(const Program& program) {
+  std::vector<std::vector<bool>> found;
+  for (const Thread& thread : program.threads) {
+    std::vector<bool>& calls = found.emplace_back(behind_unlisted_stores(program, thread));
+    for (Pc pc = 0; pc < calls.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      calls[pc] = !program.old.asks_who_looks && program.cpu != Cpu::kSc &&
+                  (at.code == Code::kPost ? can_miss_post(program, thread, at)
+                                          : calls[pc] && can_find_taken(program, thread, at));
+    }
+  }
+  return found;
+}
+
 bool hides_calls_from_threads(const Program& program) {
   return program.cpu == Cpu::kTso || (program.cpu == Cpu::kArm && !program.old.arm_shows_calls);
 }
@@ -138,7 +178,7 @@ void make_optional(Program& program, Thread& thread, Pc pc) {
 // read those without a lock. Where a later step can pass that store, and another can act on its absence, the
 // call gets a store to wait behind, to a word that nothing reads. Gives whether any call has one, or would
 // with late receives.
-bool give_calls_stores(Program& program, Thread& thread) {
+bool give_calls_stores(Program& program, Thread& thread, const std::vector<bool>& can_be_missed) {
   const std::vector<bool> can_be_passed = before_passing_steps(program, thread);
   const WordRef word{static_cast<uint32_t>(program.arrays.size())};
   // In a small buffer that no job raises, the store would push out one of the thread's own.
@@ -150,8 +190,7 @@ bool give_calls_stores(Program& program, Thread& thread) {
     if (!can_be_passed[pc]) continue;
     bool is_late = at.code == Code::kPoll && hides_calls_from_threads(program) &&
                    can_miss_room(program, thread, at.pick.ids);
-    is_late = is_late ||
-              (at.code == Code::kPost && !program.old.asks_who_looks && can_miss_post(program, thread, at));
+    is_late = is_late || can_be_missed[pc];
     for (const EndId end : at.pick.ids) {
       if (at.code != Code::kRecv || program.pool_of(end) != kNone || !program.queue_pair_of(end).rnr_fails)
         continue;
@@ -245,9 +284,13 @@ void keep_closes_behind_receives(Program& program) {
 }
 
 void keep_verbs_behind_stores(Program& program) {
+  std::vector<std::vector<bool>> missable = find_missable_calls(program);
+  // Threads that index one array of queue pairs often share none of them.
+  if (std::ranges::any_of(missable, [](const auto& calls) { return std::ranges::count(calls, true) != 0; }))
+    missable = find_missable_calls(with_narrow_picks(program));
   std::vector<bool> has_storing_call(program.threads.size());
   for (uint32_t id = 0; id < program.threads.size(); ++id)
-    has_storing_call[id] = give_calls_stores(program, program.threads[id]);
+    has_storing_call[id] = give_calls_stores(program, program.threads[id], missable[id]);
   const std::vector<std::vector<bool>> shared_writes = find_shared_writes(program);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
