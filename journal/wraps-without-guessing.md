@@ -28,5 +28,6 @@ Over the 40 rings of `tests/cli/test_wraps.py`, a job with its tries takes about
 ## What is still not tried
 
 - A plain range that is wrapped by hand, if no length wraps it.
+- A sentinel, if an `assume` keeps the copy from its wrap. A modulus of 65,535.
 - A wrap of fewer than 16 bits, as in `(tail & 0xff) > (taken & 0xff)`.
 - A counter that no length wraps, if the variant relies on its start so that the control fails. Its `safe` is true of every length, and has the caveat that nothing wrapped.

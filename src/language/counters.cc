@@ -19,7 +19,6 @@ constexpr int kSubtracts = 2;
 
 bool is_comparison(Op op) { return op >= Op::kEq && op <= Op::kGe; }
 bool gives_truth(Op op) { return is_comparison(op) || op == Op::kNot || op == Op::kAnd || op == Op::kOr; }
-bool is_narrow(const Type& type) { return type.high < kLeastWideModulus - 1; }
 
 CounterShape reduced(const CounterShape& value, int64_t divisor) {
   if (divisor < kLeastWideModulus) return {};
@@ -114,6 +113,10 @@ CounterFlow::CounterFlow(const Program& program)
        {&program.invariants, &program.finals, &program.covers, &program.exemptions}) {
     for (const Property& property : *properties) note_uses(kNone, property.holds, property.where);
   }
+  for (uint32_t array = 0; array < program.arrays.size(); ++array) {
+    if (cells_[array].is_counter()) found_.starts.insert(program.arrays[array].initial);
+  }
+  if (found_.starts.empty()) found_.starts.insert(0);
   found_.feel_wrap &= !found_.moduli.empty();
 }
 
@@ -281,12 +284,29 @@ CounterShape CounterFlow::sum_of(uint32_t thread, ExprId a, ExprId b, int sign) 
           .is_reduced = left.is_reduced && adds_nothing};
 }
 
+// Of `(count << 48) >> 48`, which wraps a plain count as a signed number. Otherwise 0.
+int64_t CounterFlow::extended_modulus(uint32_t thread, const Expr& expr) const {
+  constexpr int64_t kWordBits = 64;
+  if (expr.op != Op::kShr || program_.exprs[expr.a].op != Op::kShl) return 0;
+  const Expr& inner = program_.exprs[expr.a];
+  const Expr& left = program_.exprs[inner.b];
+  const Expr& right = program_.exprs[expr.b];
+  if (left.op != Op::kConst || right.op != Op::kConst || left.value != right.value || left.value < 2 ||
+      left.value >= kWordBits)
+    return 0;
+  const int64_t modulus = int64_t{1} << (kWordBits - left.value);
+  const CounterShape value = of(thread, inner.a);
+  return is_wide_modulus(modulus) && value.counts + value.counters != 0 ? modulus : 0;
+}
+
 CounterShape CounterFlow::of(uint32_t thread, ExprId id) const {
   if (id == kNone) return {};
   const Expr& expr = program_.exprs[id];
   if (expr.op == Op::kVar) return of_variable(thread, expr.value);
   if (expr.op == Op::kWord) return cells_[expr.value];
   if (gives_truth(expr.op) || expr.op == Op::kIndex) return {};
+  if (const int64_t modulus = extended_modulus(thread, expr))
+    return {.counters = 1, .modulus = modulus, .is_opaque = true};
   if (expr.op == Op::kFit) return stored(of(thread, expr.a), expr.range);
   if (expr.op == Op::kCond) return either_of(of(thread, expr.b), of(thread, expr.c));
   if (expr.op == Op::kMin || expr.op == Op::kMax) return either_of(of(thread, expr.a), of(thread, expr.b));
@@ -380,7 +400,9 @@ void CounterFlow::note_comparison(uint32_t thread, const Expr& expr) {
                       std::ranges::any_of(program_.streams, is_length);
   (is_end ? found_.number_messages : found_.feel_wrap) = true;
   if (is_end) return;
-  found_.have_sentinel |= (expr.op == Op::kEq || expr.op == Op::kNe) && other.op == Op::kConst && is_counter;
+  found_.have_sentinel |=
+      (expr.op == Op::kEq || expr.op == Op::kNe) && other.op == Op::kConst && is_counter &&
+      (other.value < 2 || std::ranges::count(program_.streams, other.value, &Stream::messages) == 0);
   note_reach(thread, expr.a);
   note_reach(thread, expr.b);
 }
@@ -388,6 +410,7 @@ void CounterFlow::note_comparison(uint32_t thread, const Expr& expr) {
 void CounterFlow::note_reach(uint32_t thread, ExprId id) {
   if (id == kNone) return;
   const Expr& expr = program_.exprs[id];
+  if (expr.op == Op::kConst && is_wide_constant(expr.value)) found_.wide_constants.insert(expr.value);
   if (expr.op == Op::kConst && !is_wide_constant(expr.value))
     found_.reach = std::max(found_.reach, std::abs(expr.value));
   if (expr.op == Op::kVar || gives_truth(expr.op)) return;
@@ -404,6 +427,9 @@ void CounterFlow::note_uses(uint32_t thread, ExprId id, std::optional<Location> 
     const bool is_count =
         is_comparison(expr.op) ? !is_like_counts(thread, expr) : expr.op == Op::kIndex && a.wraps();
     if (is_count) found_.checks.insert(*check);
+  } else if (const int64_t modulus = extended_modulus(thread, expr)) {
+    found_.moduli.insert(modulus);
+    found_.feel_wrap = true;
   } else if (expr.op == Op::kWrap) {
     note_store(a, {0, expr.value - 1, true, expr.mod}, expr.where);
   } else if (expr.op == Op::kFit || expr.op == Op::kIndex) {

@@ -29,6 +29,10 @@ constexpr bool is_wide_constant(int64_t value) {
   return value >= kLeast || value <= -kLeast;
 }
 
+constexpr bool is_narrow(const Type& type) {
+  return type.high < kLeastWideModulus - 1 && type.low > -kLeastWideModulus / 2;
+}
+
 struct WideCounters {
   // A `mod` type or a remainder of the text, at which a value that feeds itself wraps.
   struct Source {
@@ -42,11 +46,13 @@ struct WideCounters {
   // The assertions and properties that compare them as counts. They are the model's own bookkeeping.
   std::set<Location> checks;
   std::vector<Source> sources;
-  std::set<Location> types;    // The wide `mod` types that get a value which can rise.
-  std::set<int64_t> moduli;    // Of those, and of such remainders.
-  std::set<int64_t> divisors;  // The smaller ones that are taken of counters,
-  std::set<Location> jumps;    // and where one does not divide the modulus.
-  int64_t reach = 0;           // The largest other constant that meets a counter.
+  std::set<Location> types;          // The wide `mod` types that get a value which can rise.
+  std::set<int64_t> moduli;          // Of those, and of such remainders.
+  std::set<int64_t> divisors;        // The smaller ones that are taken of counters,
+  std::set<Location> jumps;          // and where one does not divide the modulus.
+  std::set<int64_t> starts;          // The values that counters begin with.
+  std::set<int64_t> wide_constants;  // That meet a counter.
+  int64_t reach = 0;                 // The largest other constant that meets a counter.
 };
 
 namespace language {
@@ -97,6 +103,7 @@ class CounterFlow {
   bool multiplies_itself(const Flow& flow, const std::vector<bool>& behind) const;
   int64_t modulus_by_hand(const Type& type, const std::vector<bool>& cycle) const;
   void find_wraps_by_hand(const std::vector<bool>& behind, std::vector<bool> cycle);
+  int64_t extended_modulus(uint32_t thread, const Expr& expr) const;
   void find_rising();
   CounterShape given_by(const Flow& flow) const;
   bool settle();

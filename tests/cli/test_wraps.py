@@ -200,6 +200,33 @@ def test_a_word_that_is_wrapped_by_hand_is_tried_though_its_length_is_no_paramet
     assert "where they fail" in result["reason"]
 
 
+BYTES = {"step": "X += 4096;", "room": "await ((sent - head) % WRAP < SLOTS * 4096);"}
+
+
+@pytest.mark.parametrize("changes, slot, slots", [
+    ({}, "taken - taken / SLOTS * SLOTS", 8),
+    (BYTES, "taken / 4096 % SLOTS", 2),
+    (UNWRAPPED, "taken % SLOTS", 256),  # Its five messages leave a rest of that.
+    ({"wait": "await ((tail - taken) << 32 > 0);"}, "taken % SLOTS", 2),
+    ({"wrap": "65536", "wait": "await (tail > taken || taken - tail > 60000);"}, "taken % SLOTS", 2),
+])
+def test_no_artefact_of_a_copy_accuses_a_sound_ring(tmp_path, changes, slot, slots):
+    file = ring(tmp_path, **changes)
+    file.write_text(file.read_text().replace("slot[taken % SLOTS]", f"slot[{slot}]"))
+    run("check", file, f"-DSLOTS={slots}", status=0)
+
+
+@pytest.mark.parametrize("changes", [
+    {"wait": "await (tail != 0xDEADBEEF && tail != taken);"},
+    {"wait": "await (tail != 0 && tail != taken);", "loop": "assert(MESSAGES < 9); " + SOUND["loop"]},
+    ORDERED | {"type": "-WRAP / 2..WRAP / 2 - 1 = 0", "step": "X = (X + 1 << 32) >> 32;"},
+    ORDERED | {"wrap": "65536", "type": "-32768..32767 = 0", "step": "X = (X + 32769) % 65536 - 32768;"},
+    ORDERED | {"type": "mod WRAP = 5000"},
+])
+def test_no_sentinel_sign_or_start_lets_a_wrap_pass(tmp_path, changes):
+    run("check", ring(tmp_path, **changes), status=3)
+
+
 def test_a_counter_of_62_bits_never_wraps(tmp_path):
     file = ring(tmp_path, **ORDERED)
     file.write_text(file.read_text().replace("1 << 32", "1 << 62"))

@@ -24,7 +24,6 @@ namespace ringcheck {
 namespace {
 
 constexpr int64_t kLongLength = 1009;  // It tells a length from the other constants.
-constexpr int64_t kUnreachedWrap = 16000;
 constexpr int64_t kAmpleFactor = 4;
 constexpr uint64_t kStatesOfALook = 50'000;
 constexpr uint64_t kStatesOfAUsualCopy = 200'000;
@@ -102,14 +101,24 @@ class Copies {
   // The least sizes at which the same divisors leave a rest of the same moduli.
   std::optional<Sizes> smaller() const {
     const WideCounters own = counters_at({});
-    for (SmallerSizes& copy : smaller_sizes(at({{std::string(kWrapDefine), 1}}).value())) {
+    // Each copy gets a length of its own, so the job's must not hold the other sizes to its remainders.
+    const Sizes whole_laps = lengthened(own_, kAmpleFactor * lap_at(own_)).value_or(own_);
+    for (SmallerSizes& copy : smaller_sizes(at(with_size(whole_laps, kWrapDefine, 1)).value())) {
       std::erase_if(copy.sizes, [&](const auto& size) {
         return !size.first.starts_with(kSettingPrefix) && std::ranges::count(lengths_, size.first) == 0 &&
                is_wide_constant(value_of(size.first));
       });
       if (!at(with_size(copy.sizes, kWrapDefine, 1)) || lap_at(copy.sizes) >= lap_at(own_)) continue;
       const WideCounters small = counters_at(copy.sizes);
-      if (small.jumps == own.jumps && small.types == own.types && small.moduli.size() == own.moduli.size()) {
+      const auto divides_alike = [&](const auto& size) {
+        if (size.first.starts_with(kSettingPrefix) || std::ranges::count(lengths_, size.first) != 0)
+          return true;
+        return std::ranges::all_of(own.moduli, [&](int64_t modulus) {
+          return (modulus % size.second == 0) == (modulus % value_of(size.first) == 0);
+        });
+      };
+      if (std::ranges::all_of(copy.sizes, divides_alike) && small.jumps == own.jumps &&
+          small.types == own.types && small.moduli.size() == own.moduli.size()) {
         copy.sizes.insert(own_.begin(), own_.end());
         return copy.sizes;
       }
@@ -169,6 +178,9 @@ class WrapTrial {
       return *narrow;
     if (narrow && narrow->is_safe() && has_wrapped_all_ && counters_.checks.empty()) return *narrow;
     const std::optional<WrapTry> moved = with_moved_start();
+    // That copy reads a counter from its start where it meets a constant, so it never meets a sentinel.
+    if (!narrow && moved && moved->is_safe() && counters_.have_sentinel)
+      return {.undecided = "one is tested for a constant, and no copy with a small modulus could be made"};
     if (!moved) return narrow.value_or(WrapTry{.undecided = "each copy has a violation without a wrap"});
     return narrow && !narrow->undecided.empty() && !moved->violation ? *narrow : *moved;
   }
@@ -249,13 +261,23 @@ class WrapTrial {
   std::optional<WrapTry> with_moved_start() {
     constexpr int64_t kLaps = 3;
     if (counters_.moduli.empty()) return WrapTry();
-    const Sizes sizes = copies_.lengthened(sizes_, kLaps * lap_).value_or(sizes_);
-    const int64_t length = sizes == sizes_ ? copies_.own_length() : kLaps * lap_;
+    const int64_t length = std::min(kLaps * lap_, kLongLength);
+    const std::optional<Sizes> longer = copies_.lengthened(sizes_, length);
+    const Sizes sizes = longer.value_or(sizes_);
+    const int64_t half_way =
+        std::clamp<int64_t>((longer ? length : copies_.own_length()) / 2, 2, kLongLength);
+    const int64_t modulus = *counters_.moduli.begin();
+    std::set<int64_t> wraps;
+    for (const int64_t start : {*counters_.starts.begin(), *counters_.starts.rbegin()}) {
+      for (const int64_t wrap : {half_way, int64_t{1}, modulus / 2 + half_way})
+        wraps.insert(((start + wrap - 1) % modulus + modulus) % modulus + 1);
+    }
     WrapTry all;
-    const int64_t half_way = std::clamp<int64_t>(length / 2, 2, kLongLength);
-    for (const int64_t wrap : {half_way, int64_t{1}, *counters_.moduli.begin() / 2 + half_way}) {
+    for (const int64_t wrap : wraps) {
       WrapTry tried = decided(with_size(sizes, kWrapDefine, wrap));
-      if (tried.violation && decided(with_size(sizes, kWrapDefine, kUnreachedWrap)).violation) return {};
+      // The control begins at the same place of its lap.
+      const int64_t unreached = (wrap + modulus / 4 - 1) % modulus + 1;
+      if (tried.violation && decided(with_size(sizes, kWrapDefine, unreached)).violation) return {};
       if (tried.violation) return tried;
       if (all.is_safe()) all = std::move(tried);
     }
@@ -298,7 +320,8 @@ bool has_own_wraps(const JobVerdict& safe, const WrapTry& tried) {
   const WideCounters counters = wide_counters(safe.program->variant);
   const bool is_long =
       safe.program->has_progress ||
-      (!counters.moduli.empty() && longest_stream(*safe.program) >= *counters.moduli.begin());
+      (!counters.moduli.empty() &&
+       longest_stream(*safe.program) >= *counters.moduli.begin() / std::max<int64_t>(counters.reach, 1));
   const std::set<Location> wraps = wraps_of(safe);
   const auto has_wrapped = [&](const WideCounters::Source& source) { return wraps.contains(source.where); };
   return (is_long || (!tried.violation && !counters.sources.empty())) &&

@@ -33,6 +33,9 @@ Narrowing::Narrowing(const WideCounters& counters, int64_t least)
     while (!is_wide_constant(small) && !is_alike(small)) ++small;
     if (!is_wide_constant(small)) small_[modulus] = small;
   }
+  // A constant that stays wide would mean something else beside a small modulus.
+  if (std::ranges::any_of(counters.wide_constants, [&](int64_t value) { return constant(value) == value; }))
+    small_.clear();
 }
 
 int64_t Narrowing::modulus_at(Location type, int64_t modulus) const {
@@ -90,6 +93,8 @@ void Narrowing::narrow_shifts(Program& program) const {
       if (shift.op == Op::kShr && inner.op == Op::kShl && count_of(inner) == count &&
           count == kWordBits - bits_of(modulus)) {
         set(inner, count + fewer);
+        set(shift, count + fewer);
+      } else if (shift.op == Op::kShl && inner.op == Op::kSub && count == kWordBits - bits_of(modulus)) {
         set(shift, count + fewer);
       } else if (count == bits_of(modulus) || count == bits_of(modulus) - 1) {
         set(shift, count - fewer);

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.h"
 #include "language/counters.h"
@@ -128,7 +129,7 @@ class MovedStart {
 
   ExprId moved_into(ExprId id, const Type& type) {
     const CounterShape shape = flow_.of(thread_, id);
-    if (type.high >= kLeastWideModulus - 1) {
+    if (!is_narrow(type)) {
       const bool becomes_counter = type.wraps && is_wide_modulus(type.high + 1) && shape.counts == 1;
       return becomes_counter ? with(moved(id), Op::kSub, wrap_) : moved(id);
     }
@@ -140,6 +141,16 @@ class MovedStart {
     return before_.exprs[id].op == Op::kConst && is_wide_constant(before_.exprs[id].value);
   }
 
+  // As `taken / SLOTS`, which must stay in phase with plain counts. The top bits are no lap.
+  bool is_lap(const Expr& expr) const {
+    if ((expr.op != Op::kDiv && expr.op != Op::kShr) || before_.exprs[expr.b].op != Op::kConst) return false;
+    const int64_t by = before_.exprs[expr.b].value;
+    const int64_t quarter = flow_.of(thread_, expr.a).modulus / 4;
+    return by > 0 && (expr.op == Op::kDiv
+                          ? by < quarter
+                          : by < static_cast<int64_t>(std::bit_width(static_cast<uint64_t>(quarter))) - 1);
+  }
+
   ExprId moved(ExprId id) {
     if (id == kNone) return id;
     Expr expr = before_.exprs[id];
@@ -147,6 +158,8 @@ class MovedStart {
     if (compares && is_bookkeeping_) return from_start(id);
     if (const int64_t divisor = divisor_of(before_, expr)) {
       expr.a = moved_into(expr.a, {0, divisor - 1, true});
+    } else if (is_lap(expr)) {
+      expr.a = less_start(moved(expr.a), flow_.of(thread_, expr.a));
     } else if (expr.op == Op::kFit || expr.op == Op::kIndex) {
       expr.a = moved_into(expr.a, expr.op == Op::kFit ? expr.range : Type{0, expr.value - 1});
     } else {
