@@ -62,7 +62,9 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
   // Until it has caught up with the search before, that one is the better guide.
-  const bool has_no_forecast = status.by == SearchBy::kCells && status.ahead_s == 0;  // As after a hand-over.
+  // As during a hand-over, and under a new leader.
+  const bool has_no_forecast =
+      status.by == SearchBy::kCells && (status.ahead_s == 0 || status.phase == MemberPhase::kForming);
   if (has_no_forecast) job.progress.level = std::max(status.level, before.level);
   const bool is_blind = status.is_unordered()
                             ? status.width == 0 || has_no_forecast

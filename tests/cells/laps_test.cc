@@ -238,6 +238,66 @@ TEST(CellRanges, ALeaverLeadsOnIfItsSuccessorIsLostBeforeItHasAnswered) {
   }
 }
 
+// Each run keeps to the track that it has chosen at first, so a scout finds few of a value's states.
+class Tracks final : public Model {
+ public:
+  static constexpr uint64_t kTracks = 300;
+  static constexpr uint64_t kValues = 1'500;
+
+  size_t state_words() const override { return 1; }
+  std::span<const uint64_t> initial_state() const override { return {&kStart, 1}; }
+  std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
+  std::span<const BitField> progress_fields() const override { return {&kValue, 1}; }
+  uint64_t most_progress(size_t /*stream*/) const override { return kValues; }
+  void optimise() const override {}
+  std::unique_ptr<Expander> expander() const override { return std::make_unique<Runner>(); }
+
+ private:
+  static constexpr uint64_t kStart = 0;
+  static constexpr BitField kValue{.shift = 32, .bits = 16};
+
+  class Runner final : public Expander {
+   public:
+    Expansion expand(std::span<const uint64_t> records) override {
+      successors_.clear();
+      for (const uint64_t state : records) {
+        for (uint64_t track = 0; state >> 32 < kValues && track < (state == kStart ? kTracks : 1); ++track)
+          successors_.push_back(state + (uint64_t{1} << 32) + track);
+      }
+      return {.records = successors_, .sum = sum_of(successors_)};
+    }
+    Expansion take_steps(std::span<const uint64_t> records) override { return expand(records); }
+    Expansion resume() override { return {}; }
+    std::optional<Suspect> suspect() const override { return std::nullopt; }
+    void begin_levels(bool /*undecided*/) override {}
+    std::span<const uint8_t> coverage() const override { return {}; }
+
+   private:
+    std::vector<uint64_t> successors_;
+  };
+};
+
+TEST(CellRanges, ALapEndsInTimeThoughSeedsReachLittle) {
+  MemberConfig config = laps_config(true);
+  config.final_progress = Tracks::kValues;
+  config.tuning.range_us = 15'000;
+  config.tuning.cell_states = SearchTuning().cell_states;
+  config.tuning.most_lost_us = 250'000;
+  TestGroup group(std::make_shared<Tracks>(), config);
+  search::Epoch epoch;
+  uint64_t begun_us = 0;
+  uint64_t longest_us = 0;
+  group.tamper = [&](MemberId /*from*/, MemberId /*to*/, Message& message) {
+    longest_us = std::max(longest_us, group.now_us - begun_us);
+    if (search::header_of(*message).epoch() <= epoch) return;
+    epoch = search::header_of(*message).epoch();
+    begun_us = group.now_us;
+  };
+  begin_with(group, 4);
+  EXPECT_EQ(group.finish().states, 1 + Tracks::kTracks * Tracks::kValues);
+  EXPECT_LT(longest_us, 2 * config.tuning.most_lost_us);
+}
+
 const LanesOptions kStormy{.lanes = 3, .length = 4, .progress_lanes = 1, .first_length = 300};
 
 Ending prove_laps_in_a_storm(bool by_ranges, uint64_t seed) {

@@ -475,9 +475,12 @@ TEST(Takeovers, NoCellIsTakenFromAStranger) {
 }
 
 TEST(Chaos, NoMixOfFaultsChangesTheAnswerOrFailsACheck) {
-  const uint64_t seeds = chaos_seeds(60);
+  // A leader takes over before it has heard of any range, or while a piece is due to one that is lost.
+  std::vector<uint64_t> seeds{79, 806, 472};
+  for (uint64_t seed = 1; seed <= chaos_seeds(60); ++seed) seeds.push_back(seed);
   const SearchOutcome by_levels = on_one_thread(long_lanes());
-  for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+  for (const uint64_t seed : seeds) {
+    if (HasFailure()) return;
     SCOPED_TRACE(seed);
     LanesOptions lanes = long_lanes();
     if (seed % 5 == 0) lanes.violation_at = {23, static_cast<uint32_t>(seed % 24), 23};

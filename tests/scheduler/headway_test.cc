@@ -65,6 +65,8 @@ TEST_F(Headway, TheOutlookStandsUntilANewLeaderHasOneOfItsOwn) {
   ASSERT_NE(outlook.find("message 9"), std::string::npos) << outlook;
   reach({.phase = MemberPhase::kSearching, .by = SearchBy::kCells, .states = 5000, .width = 1});
   EXPECT_EQ(scheduler->status().jobs.at(0).outlook, outlook);
+  reach({.phase = MemberPhase::kForming, .by = SearchBy::kCells, .states = 5000, .ahead_s = 90});
+  EXPECT_EQ(scheduler->status().jobs.at(0).outlook, outlook);
 }
 
 TEST_F(Headway, NewStatesAcquitItOfEarlierFailures) {

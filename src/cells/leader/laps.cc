@@ -140,10 +140,12 @@ bool Leader::should_end_early() const {
 // What has been expanded from there on goes into the base, and is expanded again.
 uint32_t Leader::soonest_horizon() const {
   uint32_t horizon = horizon_;
+  // Ranges with poor seeds are dealt far ahead of the real work, which could take minutes to pass them all.
+  const bool ends_ranges = ranges_ && now_us_ - begun_us_ < setup_.config.tuning.most_lost_us * 2 / 3;
   for (uint64_t redone = 0; horizon > std::max(line_ + 1, audited_line_); --horizon) {
     for (const auto& [member, hand] : hands_)
       redone += hand.report.expanded_by_band.empty() ? 0 : hand.report.expanded_by_band[horizon - 1];
-    if (redone * kMostRedoneShare > totals_.expanded || (ranges_ && horizon <= ranges_->untouched_band()))
+    if (redone * kMostRedoneShare > totals_.expanded || (ends_ranges && horizon <= ranges_->untouched_band()))
       break;
   }
   return horizon;

@@ -66,13 +66,15 @@ bool Owner::obey(const Hello& hello) {
 }
 
 bool Owner::obey(const Takeover& takeover) {
-  leader_ = takeover.leader;
+  const MemberId last_leader = std::exchange(leader_, takeover.leader);
   saver_.abandon();
   post_.begin_wave({takeover.term});
   next_ = {.searching_us = next_.searching_us};
   untold_.clear();
   Stock& stock = next_.stock.emplace(Stock{takeover.term, deals_});
   std::set<MemberId> involved{setup_.config.self};
+  // A lap of ranges begins with no owners, and its leader takes one before any other has heard of it.
+  if (has_started()) involved.insert(last_leader);
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
     involved.insert(tree.owner(leaf));
@@ -142,6 +144,9 @@ bool Owner::obey(const News& news) {
     post_.begin_wave(news.wave);
   }
   lap_.horizon = news.horizon;
+  if (!scout_.is_done() &&
+      lap_.bands.of(Region(holdings_.tree().path_to(range_)).least_progress()) >= news.horizon)
+    scout_.abandon();
   members_ = news.members;
   is_held_ = news.is_held;
   holdings_.due_bands = news.due_bands;
@@ -197,6 +202,7 @@ bool Owner::obey(const PieceOrder& order) {
 }
 
 bool Owner::obey(const CopyOrder& order) {
+  post_.peer(order.to);  // So that a leader which takes over hears of it, even before anything is sent.
   porter_.copy(order);
   return true;
 }

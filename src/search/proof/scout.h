@@ -25,6 +25,7 @@ class Scout {
   void aim(const Aim& aim);
   // For a range that has other states by now. The next scout goes on from where its runs have come to.
   void give_up_if_late();
+  void abandon() { phase_ = Phase::kDone; }  // No batch may be midway.
   // Takes one batch of steps, and gives the seeds that it met. They last until the next call.
   std::span<const uint64_t> advance();
   bool is_done() const { return phase_ == Phase::kDone; }
