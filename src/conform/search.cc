@@ -1,6 +1,8 @@
 // A state of this search is one of the model and a position in each thread's log. A step whose events are not
 // the next of their threads' logs is dropped. The state that has explained most goes first, so a log that
-// conforms costs little more than its length.
+// conforms costs little more than its length. But that lets a sender run far ahead, and takes a drop or a
+// reordering that the receiver's log refutes much later. So while it gets no further, it takes turns with a
+// second order, which keeps the logs abreast and prefers short, orderly paths.
 //
 // "No run" rests on the reductions that preserve Preserved::kMoves, less dead values, which would blank what
 // is logged. Each run has a path on which each thread makes the same moves with the same outcomes, and
@@ -14,8 +16,11 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <numeric>
+#include <queue>
+#include <unordered_map>
 
 #include "language/traverse.h"
+#include "merge/lanes.h"
 #include "shard/encoding/fingerprint.h"
 
 namespace ringcheck::conform {
@@ -24,11 +29,14 @@ namespace {
 constexpr size_t kMostAlternatives = 64;
 constexpr uint64_t kStatesToOptimise = 2'000'000;  // That can take as long as half a million.
 constexpr uint64_t kStatesOfAStall = 100'000;
+constexpr uint64_t kStatesBeforeAbreast = 200;
+constexpr uint32_t kMostPassed = 4;
 constexpr uint64_t kStatesToBlame = 5'000;
 
 struct Point {
   std::vector<uint64_t> state;
   Positions positions;
+  int64_t disorder = 0;  // The steps of its path, and for each the older requests that it passed.
 };
 
 class LogSearch {
@@ -49,11 +57,10 @@ class LogSearch {
     found_.furthest = start.positions;
     best = start;
     meet(start.state, start, kNone, 0);
-    while (!open_.empty() && found_.end == Searched::kNoRun) {
-      std::ranges::pop_heap(open_, {}, &Open::rank);
-      const Open next = std::move(open_.back());
-      open_.pop_back();
-      expand(next);
+    for (uint64_t turn = 0; !open_.empty() && found_.end == Searched::kNoRun; ++turn) {
+      const bool goes_abreast = turn % 2 == 1 && links_.size() > stalled_from_ + kStatesBeforeAbreast;
+      const auto next = take_first(goes_abreast ? abreast_ : greedy_);
+      expand(next.key(), next.mapped());
       if (found_.end == Searched::kNoRun && !goes_on(links_.size(), total_of(found_.furthest)))
         found_.end = Searched::kStopped;
       if (found_.end == Searched::kNoRun && gives_up && links_.size() > stalled_from_ + kStatesOfAStall) {
@@ -72,10 +79,9 @@ class LogSearch {
   Point best;  // From which a step gets furthest.
 
  private:
-  struct Open {
-    std::pair<int64_t, uint32_t> rank;  // Its score, and its index in `links_`.
-    Point point;
-  };
+  using Rank = std::tuple<int64_t, int64_t, uint32_t>;  // It ends with an index in `links_`.
+  using Order = std::priority_queue<Rank>;
+  using OpenPoints = std::unordered_map<uint32_t, Point>;
   struct Link {
     uint32_t parent = kNone;
     StepId step = 0;
@@ -83,13 +89,30 @@ class LogSearch {
 
   std::vector<bool> reached() const { return {expander_->coverage().begin(), expander_->coverage().end()}; }
 
-  void expand(const Open& from) {
-    finish_batch(*expander_, expander_->take_steps(from.point.state), [&](const Expansion& part) {
+  OpenPoints::node_type take_first(Order& order) {
+    for (;;) {
+      OpenPoints::node_type first = open_.extract(std::get<uint32_t>(order.top()));
+      order.pop();
+      if (first) return first;
+    }
+  }
+
+  // When the next event of the slowest log is due, if each is spread evenly over the whole run.
+  int64_t slowest_of(const Positions& positions) const {
+    uint64_t slowest = total_of(ends_);
+    for (size_t thread = 0; thread < ends_.size(); ++thread) {
+      if (positions[thread] < ends_[thread])
+        slowest = std::min(slowest, (positions[thread] + 1) * total_of(ends_) / ends_[thread]);
+    }
+    return static_cast<int64_t>(slowest);
+  }
+
+  void expand(uint32_t link, const Point& from) {
+    finish_batch(*expander_, expander_->take_steps(from.state), [&](const Expansion& part) {
       for (size_t index = 0; index < part.origins.size() && found_.end == Searched::kNoRun; ++index)
-        meet(part.records.subspan(index * words_, words_), from.point, from.rank.second,
-             part.origins[index].step);
+        meet(part.records.subspan(index * words_, words_), from, link, part.origins[index].step);
       found_.was_cut_short |= !part.findings.empty();
-      if (!part.findings.empty() && from.point.positions == found_.furthest)
+      if (!part.findings.empty() && from.positions == found_.furthest)
         found_.violation = part.findings.front().kind;
     });
     if (found_.end == Searched::kNoRun && expander_->coverage()[Points::kTooNarrow] != 0)
@@ -122,11 +145,16 @@ class LogSearch {
     key_.insert(key_.end(), positions.begin(), positions.end());
     const shard::Fingerprint fingerprint = hasher_.fingerprint(key_.data());
     if (!seen_.emplace(fingerprint.high, fingerprint.low).second) return;
-    auto score = static_cast<int64_t>(total_of(positions));
+    int64_t spare = 0;
     for (const BitField budget : model_.fault_fields())
-      score += kEventsPerFault * static_cast<int64_t>(value_of(budget, state.data()));
-    open_.push_back({{score, links_.size()}, {{key_.begin(), key_.begin() + words_}, std::move(positions)}});
-    std::ranges::push_heap(open_, {}, &Open::rank);
+      spare += kEventsPerFault * static_cast<int64_t>(value_of(budget, state.data()));
+    const int64_t passed =
+        kind_of(step) == StepKind::kThread ? 0 : std::min(static_cast<uint32_t>(step), kMostPassed);
+    const int64_t disorder = from.disorder + 1 + passed;
+    greedy_.emplace(static_cast<int64_t>(total_of(positions)) + spare, 0, links_.size());
+    abreast_.emplace(slowest_of(positions) + spare, -disorder, links_.size());
+    open_.emplace(links_.size(),
+                  Point{{key_.begin(), key_.begin() + words_}, std::move(positions), disorder});
     links_.push_back({parent, step});
     if (links_.size() == kStatesToOptimise) model_.optimise();
   }
@@ -169,7 +197,9 @@ class LogSearch {
   uint64_t stalled_from_ = 0;  // The states when a run last got further, or the search did not give up.
   boost::unordered_flat_set<std::pair<uint64_t, uint32_t>> seen_;
   std::deque<Link> links_;
-  std::vector<Open> open_;  // A heap.
+  OpenPoints open_;  // Each is in both orders.
+  Order greedy_;
+  Order abreast_;
   std::vector<uint64_t> key_;
   std::vector<std::pair<ExprId, int64_t>> operands_;
 };

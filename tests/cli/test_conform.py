@@ -221,3 +221,16 @@ def test_an_exemption_costs_no_states(tmp_path):
     plain, exempt = (conform(*files(tmp_path, *events, text=text + more), status=1)["states"]
                      for more in ("", "exempt p when tx.stop;"))
     assert exempt == plain
+
+
+@pytest.mark.parametrize("transport", ["rc", "srd", "ud"])
+def test_an_orderly_log_costs_about_its_length_on_every_transport(tmp_path, transport):
+    text = """fabric { } host tx { } host rx { } receives pool on rx: 4;
+        qp q: tx <-> rx { transport = %s; depth = 4; receives = pool; }
+        process p on tx {
+          for (n in 1..120) { if (n > 4) { poll(q); } send(q, n, id = n); }
+        }
+        service r on rx { loop { recv(q); post_recv(pool); } }""" % transport
+    sent = [event for n in range(1, 121) for event in [completion(status="OK", id=n - 4)] * (n > 4) + [post()]]
+    both = files(tmp_path, *sent, *(notice(value=n) for n in range(1, 121)), text=text)
+    conform(*both, "--max-states", 50_000, status=0)
