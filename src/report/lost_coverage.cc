@@ -19,7 +19,7 @@ using nlohmann::json;
 
 struct Twins {
   size_t reached = 0;
-  std::vector<std::string> unreached;  // Each as a phrase.
+  std::vector<std::tuple<std::string, uint32_t, std::string>> unreached;  // Each file, line and text.
 };
 
 std::map<std::string, Twins> statements_by_text(const json& job,
@@ -34,7 +34,7 @@ std::map<std::string, Twins> statements_by_text(const json& job,
     std::erase_if(text, [](char c) { return c == ' ' || c == '\t'; });
     Twins& twins = by_text[fmt::format("{}\n{}", one.file, text)];
     if (unreached.contains({one.file, one.line, one.column})) {
-      twins.unreached.push_back(fmt::format("{}:{}: {}", one.file, one.line, one.text));
+      twins.unreached.emplace_back(one.file, one.line, one.text);
     } else {
       ++twins.reached;
     }
@@ -53,12 +53,13 @@ void add_lost_statements(const json& job, const json& earlier, const StatementsO
   if (unreached.empty() || unreached == earlier.at("coverage").at("unreached_statements")) return;
   try {
     auto before = statements_by_text(earlier, statements_of(searched_job(earlier)));
+    std::set<decltype(Twins::unreached)::value_type> lines;
     for (const auto& [text, now] : statements_by_text(job, statements_of(searched_job(job)))) {
       if (now.reached >= before[text].reached || now.unreached.size() <= before[text].unreached.size())
         continue;
-      const std::set<std::string> lines(now.unreached.begin(), now.unreached.end());
-      lost.insert(lost.end(), lines.begin(), lines.end());
+      lines.insert(now.unreached.begin(), now.unreached.end());
     }
+    for (const auto& [file, line, text] : lines) lost.push_back(fmt::format("{}:{}: {}", file, line, text));
   } catch (const InputError&) {
     lost.emplace_back(
         "its statements could not be compared, because this release does not compile one of the texts");

@@ -265,6 +265,9 @@ NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOf
   const json& job = *pair.first;
   const json* old = pair.second;
   NightRow row = judge_job(job, require_covers);
+  if (row.standing == NightRow::kUnexpected && row.verdict == "safe" && !row.findings.empty())
+    row.findings.insert(row.findings.begin(),
+                        "No run has a violation. These caveats may have no part in that.");
   if (old == nullptr || old->at("verdict").is_null()) return row;
   row.job_before = old->at("job");
   row.verdict_before = outcome_of(*old);

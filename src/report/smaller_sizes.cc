@@ -105,8 +105,9 @@ Paragraphs survey_news(const Survey& survey) {
   Paragraphs paragraphs = violation_told(survey);
   if (!paragraphs.empty()) return paragraphs;
   if (survey.is_out_of_reach) {
-    paragraphs.push_back(guess_of_states(survey.states) +
-                         " That is far beyond the job's limit, so a search may well end `incomplete`.");
+    paragraphs.push_back(
+        guess_of_states(survey.states) +
+        " That is far beyond the job's limit on states, so a search may well end `incomplete`.");
   }
   if (!survey.length.empty()) paragraphs.push_back(hint_of_length(survey.length));
   return paragraphs;

@@ -78,8 +78,9 @@ WorkerTime worker_time_in(const nlohmann::json& result) {
 void NightTime::add(const nlohmann::json& job) {
   const WorkerTime time = worker_time_in(job);
   if (time.seconds.empty()) return;
-  const Job row{job.at("job"),  job.at("user"), variant_label(job),   job.at("states"),
-                time.total_s(), time.idle_s,    job.at("finished_at")};
+  const std::string label = variant_label(job) + (job.contains("voided_by") ? ", run again" : "");
+  const Job row{job.at("job"), job.at("user"),       label, job.at("states"), time.total_s(),
+                time.idle_s,   job.at("finished_at")};
   const double submitted_at = job.at("submitted_at");
   started_at_ = last_.empty() ? submitted_at : std::min(started_at_, submitted_at);
   total_s_ += row.worker_seconds;

@@ -86,7 +86,8 @@ std::string outlook_of(const State& state, const JobEntry& job) {
     text = fmt::format("It is at about message {}, and the rest would take its workers roughly {}",
                        job.progress.level, duration_text(work_ahead_s(job) / job.size()));
   } else if (job.note.finding.empty() && job.progress.states < job.note.expected_states) {
-    text = fmt::format("Its smaller sizes suggest about {}", counted(job.note.expected_states, "state"));
+    text = fmt::format("For this search, its own limit and the smaller sizes suggest about {}",
+                       counted(job.note.expected_states, "state"));
     if (const double ahead_s = work_ahead_s(job); ahead_s > 0 && job.size() > 0)
       text +=
           fmt::format(", which would take its workers at least {} more", duration_text(ahead_s / job.size()));

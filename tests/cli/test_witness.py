@@ -47,6 +47,7 @@ def test_a_run_ends_at_its_cover_even_if_an_abort_follows(small):
     assert events_of(small, "--cover", "failed")[-1]["status"] != "OK"
     text = run("witness", small, "--cover", "failed", status=0).stdout
     assert text.startswith("witness at depth ") and '=> The run reaches the cover "failed".' in text
+    assert "This is one run, and no proof." in one_line(text)
     assert "abort" not in text.replace("{ cover(\"failed\"); abort; }", "")
 
 

@@ -518,3 +518,32 @@ def test_verdicts_are_in_view_on_a_phone(page, cluster):
             .every((badge) => badge.getBoundingClientRect().right <= 390)""")
     finally:
         page.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_an_unknown_job_is_not_promised_to_come(page):
+    page.go("job/99999")
+    page.expect("h1", "There is no job 99999")
+    assert "catch up" not in page.text("#trouble")
+
+
+def test_a_violation_claims_nothing_and_an_early_one_promises_no_shortest(page, cluster):
+    text = "fabric { loss = 1; } host h { } qp q: h <-> h; process p on h { flush(q); assert(false); }"
+    job = finished(cluster, {"variant": variant_of(text)})
+    intercept(page, f"jobs/{job}?judged=true", """
+        const job = await response.json();
+        response = Response.json({ ...job, state: "running", claims: ["Survives 1 loss."],
+                                   violation: { ...job.violation, minimal: false } });""")
+    page.go(f"job/{job}")
+    page.expect("#findings", "may replace it with a shorter one")
+    assert "Survives" not in page.text("#job")
+
+
+def test_the_form_names_the_default_limit_on_states(page):
+    page.go("submit")
+    assert page.find("[name=max_states]").get_attribute("placeholder") == "12 billion"
+
+
+def test_up_counts_no_revoked_worker_as_ready(start_cluster):
+    cluster = start_cluster(2, port_offset=40)
+    assert cluster.run("revoke", "worker-0").returncode == 0
+    eventually(lambda: " and 1 worker are ready" in cluster.run("up", "--dir", cluster.dir).stdout)

@@ -115,6 +115,23 @@ TEST(Night, ALadderHasTheTimeOfAllItsRungs) {
   EXPECT_EQ(night.rows.at(0).worker_seconds, 30);
 }
 
+TEST(Night, ACaveatIsNotGivenAsTheReasonOfAnUnexpectedSafe) {
+  nlohmann::json job = on_fabric(safe_job(1, "a"), kFabricVersion);
+  job["tags"][kExpectTag] = "violation";
+  job["caveats"] = {"A caveat."};
+  EXPECT_THAT(judge_pair({&job, nullptr}, false, {}).findings,
+              testing::ElementsAre(testing::StartsWith("No run has a violation."), "A caveat."));
+}
+
+TEST(Night, AJobThatRanAgainIsMarkedAmongTheLastToEnd) {
+  auto job = nlohmann::json::parse(
+      with_worker_time(safe_job(1, "a").dump(), {{{"opening", {{"searching", 10}}}}, 1}));
+  job.update({{"submitted_at", 100}, {"finished_at", 900}, {"voided_by", "w"}});
+  NightTime time;
+  time.add(job);
+  EXPECT_THAT(time.parts().back().lines, testing::ElementsAre(testing::HasSubstr("run again")));
+}
+
 TEST(Night, ItSaysWhereTheWorkersTimeWent) {
   const auto costly = [](int id, const char* user, const WorkerTime& time, double finished_at) {
     auto job = nlohmann::json::parse(with_worker_time(safe_job(id, std::to_string(id)).dump(), time));

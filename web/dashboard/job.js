@@ -23,7 +23,8 @@ function figures(job, progress) {
     job.expected_states ? figure("Likely in all", rangeText(job.expected_states)) : null,
     job.depth === null ? null : figure("Depth", commas(job.depth)),
     figure(running ? "Rate" : "Mean rate", `${compact(progress.states_per_second)} states/s`),
-    figure("Time", duration(job.seconds)), figure("Workers", running ? workers : commas(job.workers)),
+    figure("Time", duration(job.seconds)),
+    running || job.workers > 0 ? figure("Workers", running ? workers : commas(job.workers)) : null,
     figure("Recoveries", commas(job.recoveries)));
 }
 

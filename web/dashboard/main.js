@@ -51,7 +51,8 @@ function signOut(reason) {
 
 function problemOf(status, data) {
   if (status.reason) return status.reason.message;
-  return cluster.ready ? data.reason?.message : cluster.problem;
+  if (!cluster.ready) return cluster.problem;
+  return data.reason?.passing ? data.reason.message : null;
 }
 
 async function refresh() {

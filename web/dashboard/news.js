@@ -27,7 +27,9 @@ function tally({ counts, night_before: before, rows, unread, unread_before: unre
 function outcome(row) {
   const calm = row.standing === "as_expected" && row.outcome !== "safe" ? " expected" : "";
   const kind = row.standing === "not_submitted" ? "incomplete" : row.outcome.split(" ")[0];
-  const was = html("div", {}, `was ${row.outcome_before}, in job `, jobLink(row.job_before));
+  const change = row.outcome === row.outcome_before ? "changed at some size since"
+    : `was ${row.outcome_before}, in`;
+  const was = html("div", {}, `${change} job `, jobLink(row.job_before));
   return [badge(kind + calm, row.outcome), row.changed ? was : null];
 }
 
@@ -35,7 +37,8 @@ function detail({ problem, findings, no_longer_reached: lost }) {
   const story = problem ? findings.join(" ") : "";
   return [html("div", {}, problem ? prose(sentence(problem)) : "As expected."),
           story ? html("div", { class: "clipped faint", title: story }, prose(story)) : null,
-          lost.length > 0 ? html("div", { class: "weak" }, `No longer reached: ${lost.join("; ")}`) : null];
+          lost.length === 0 ? null
+            : html("div", { class: "weak" }, "No longer reached:", lost.map((one) => html("div", {}, one)))];
 }
 
 const newsTable = (rows) => table([

@@ -63,7 +63,7 @@ export function whyNotShortest({ violation, state, reason }) {
       "and more room may allow a shorter one.";
   }
   if (state !== "finished") {
-    return "Random runs met this violation. The search goes on, and will replace it with a shortest one, " +
+    return "Random runs met this violation. The search goes on, and may replace it with a shorter one, " +
       "which may be of another kind.";
   }
   const why = violation.doubt === "not_searched_for" ? "no search has ruled out a shorter one"
@@ -148,14 +148,14 @@ export function methodText({ method, parts, verdict, states }) {
 
 // Pairs for facts().
 export function grounds({ bounds, assumptions, claims, states, collision_probability: chance, digest, build,
-                          fabric_version: version }) {
+                          fabric_version: version, verdict }) {
   if (chance === undefined) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
   const pairs = (bounds?.queue_pairs ?? []).map(({ name, ...rest }) => [name, settings(rest)]);
   return [
     ["Fabric", bounds && settings(bounds.fabric)],
     ["Queue pairs", pairs.length > 0 && facts(pairs)],
-    ["Claimed", claims?.length > 0 && prose(claims.join(" "))],
+    ["Claimed", verdict === "safe" && claims?.length > 0 && prose(claims.join(" "))],
     ["Assumes", bounds && prose(sentence(assumptions.join("; ")))],
     ["Collision", states === 0 ? "It searched no states, so no two shared a fingerprint."
       : `The chance that two states shared a fingerprint is ${chance > 0 ? chance.toExponential(0) : 0}.`],

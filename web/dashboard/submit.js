@@ -25,7 +25,7 @@ const form = html("form", { id: "submit", hidden: "" }, heading, html("div", { c
   html("div", { class: "settings" },
     field("Parameters, as for -D. Commas sweep one.",
       input("defines", { placeholder: "SLOTS=2,4 MESSAGES=6", spellcheck: false })),
-    html("div", { class: "filters" }, field("Most states", count("max_states", "no limit")),
+    html("div", { class: "filters" }, field("Most states", count("max_states", "12 billion")),
       field("Most depth", count("max_depth", "no limit")), field("Workers", count("workers", "as needed")),
       field("Most seconds", input("max_time", { type: "number", step: "any", placeholder: "no limit" })),
       userField),

@@ -77,7 +77,7 @@ document.body.classList.toggle("too-long", trace.tooLong);
 document.title = `${trace.kind}: ${trace.title}`;
 byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
 byId("kind").title = "The depth counts steps of the search. Each can have several events.";
-if (trace.kind === "witness") byId("kind").className = "badge safe";
+if (trace.kind === "witness") byId("kind").className = "badge";
 byId("title").textContent = trace.title;
 // Each "#12" leads to the post of that request.
 function linked(part) {

@@ -138,8 +138,9 @@ std::string last_log_line(const std::filesystem::path& path) {
   return last;
 }
 
-// What the cluster still lacks; empty once it is ready.
-std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const std::string& token) {
+// What the cluster still lacks; empty once it is ready. It then counts those of its workers that take jobs.
+std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const std::string& token,
+                    size_t& workers) {
   const auto get = [&](const CoordinatorAddress& address, const char* target) {
     const net::HttpReply reply = net::http_exchange({.server = {address.host, address.api_port},
                                                      .target = target,
@@ -161,6 +162,7 @@ std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const 
   if (fleet.is_null()) return "the scheduler does not answer";
   std::map<std::string, std::string> states;
   for (const nlohmann::json& worker : fleet.at("workers")) states[worker.at("name")] = worker.at("state");
+  workers = 0;
   for (const LocalNode& node : cluster.nodes) {
     const std::string& state = states[node.name];
     if (node.role != "worker") continue;
@@ -169,6 +171,7 @@ std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const 
           fmt::format("{} runs another build than the scheduler; run `ringcheck down` first.", node.name));
     }
     if (state.empty() || state == "away" || state == "suspect") return node.name + " has not registered";
+    workers += state == "idle" || state == "busy" ? 1 : 0;
   }
   return "";
 }
@@ -189,7 +192,8 @@ void check_store_or_founding(const LocalCluster& cluster) {
 }
 
 // A node that was killed a moment ago may still look alive, so this goes on starting nodes while it waits.
-void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<size_t>& started) {
+// Gives the number of workers that take jobs.
+size_t start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<size_t>& started) {
   cluster.save();
   const ClusterFile file = read_cluster_file(cluster.file());
   const std::string token = read_input_file(file.credentials / "token", 4096);
@@ -210,8 +214,9 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
       started.insert(i);
     }
     if (!missing.empty()) cluster.start(missing);
-    const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')));
-    if (lack.empty()) return;
+    size_t workers = 0;
+    const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')), workers);
+    if (lack.empty()) return workers;
     // It may name a command that only the operator can run.
     if (watch.seconds() > kUpSilenceS && told.insert(lack).second)
       print_note(fmt::format("Still waiting: {}.", lack));
@@ -234,18 +239,19 @@ ExitStatus run_up(const UpOptions& options) {
   const bool was_down = std::ranges::none_of(cluster.nodes, &LocalNode::running);
   measure_machine(cluster, was_down);
   std::set<size_t> started;
+  size_t workers = 0;
   try {
-    start_and_await(cluster, options, started);
+    workers = start_and_await(cluster, options, started);
   } catch (const std::exception&) {
     if (was_down) stop_nodes(cluster.nodes);
     throw;
   }
   print_output(
-      fmt::format("{} coordinators and {} workers are ready ({} started now).\n"
+      fmt::format("{} coordinators and {} are ready ({} started now).\n"
                   "Clients:   export RINGCHECK_CLUSTER={}\n"
                   "Dashboard: http://127.0.0.1:{}/ with the token in {}\n",
-                  kCoordinatorCount, cluster.nodes.size() - kCoordinatorCount, started.size(),
-                  cluster.file().string(), cluster.port, (cluster.dir / "credentials" / "token").string()));
+                  kCoordinatorCount, counted(workers, "worker"), started.size(), cluster.file().string(),
+                  cluster.port, (cluster.dir / "credentials" / "token").string()));
   return ExitStatus::kOk;
 }
 

@@ -232,7 +232,7 @@ Narration narrate_witness(const Program& program, const Trace& trace, std::strin
   Narration told = narrate(program, trace);
   told.is_witness = true;
   told.violation = {.message = fmt::format("The run {}.", reaches)};
-  told.summary.back() = told.violation.message;
+  told.summary.back() = told.violation.message + " This is one run, and no proof.";
   return told;
 }
 
