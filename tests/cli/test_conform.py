@@ -231,6 +231,7 @@ def test_an_orderly_log_costs_about_its_length_on_every_transport(tmp_path, tran
           for (n in 1..120) { if (n > 4) { poll(q); } send(q, n, id = n); }
         }
         service r on rx { loop { recv(q); post_recv(pool); } }""" % transport
-    sent = [event for n in range(1, 121) for event in [completion(status="OK", id=n - 4)] * (n > 4) + [post()]]
+    sent = [event for n in range(1, 121)
+            for event in [completion(status="OK", id=n - 4)] * (n > 4) + [post()]]
     both = files(tmp_path, *sent, *(notice(value=n) for n in range(1, 121)), text=text)
     conform(*both, "--max-states", 50_000, status=0)
