@@ -22,3 +22,7 @@ The fast search reads events from successors, so it loses those of a step that e
 I guessed that `abort` and `assume` hide events too. They are steps of their own, and do not.
 
 The literal search starts with the last 2,000 states of the fast search's best run, so a long log that ends at a violation costs little more than its length. To rule out every run is slow, and can end `incomplete`.
+
+## A witness with no progress until its end
+
+Following the run from each quiet state to its next progress was quadratic: a tester (a model) measured 35 s against 0.5 s. It is now followed only to the next quiet state, which has been judged.

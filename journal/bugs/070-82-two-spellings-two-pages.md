@@ -13,3 +13,5 @@ State: fixed
 **Cost.** `old/ring.ring`, if it does not compile, also makes the page of `ring.ring` red.
 
 **Test.** `test_a_failure_under_another_name_makes_it_red`.
+
+A later tester (a model) got a green page from `nightly` by dropping a failed size from the manifest, while `report` still failed. Its pages now come from the night as `report` reads it: `test_dropping_a_failed_size_from_the_manifest_turns_no_page_green_that_night`.

@@ -107,10 +107,11 @@ void note_named_files(const CLI::App& command) {
     outputs[output] = paths.back();
   }
   if (outputs.empty()) return;
+  const bool keeps_variant = values_of(command, "--on").empty() && values_of(command, "-D").empty();
   for (const std::string input : {"FILE", "MANIFEST", "TRACE", "--on", "--cluster"}) {
     for (const std::string& path : values_of(command, input)) {
-      const bool is_renewed =
-          input == "TRACE" && outputs.contains("--trace-out") && is_one_file(path, outputs.at("--trace-out"));
+      const bool is_renewed = input == "TRACE" && keeps_variant && outputs.contains("--trace-out") &&
+                              is_one_file(path, outputs.at("--trace-out"));
       if (!is_renewed) note_input(input, path);
     }
   }

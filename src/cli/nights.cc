@@ -149,14 +149,9 @@ ExitStatus write_report(Client& client, const Night& night, const Jobs& jobs, co
   } else if (options.junit != "-" && options.html != "-") {
     print_output(night_text(night, output_style(), options.full));
   }
-  try {
-    if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
-    if (!options.html.empty()) write_output_file(options.html, night_html(night));
-    write_signoff_pages(client, night, jobs, options.signoff);
-  } catch (const std::exception&) {
-    void_old_reports({.signoff = options.signoff});
-    throw;
-  }
+  if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
+  if (!options.html.empty()) write_output_file(options.html, night_html(night));
+  write_signoff_pages(client, night, jobs, options.signoff);
   return status_of(night);
 }
 

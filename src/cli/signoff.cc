@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "cli/named_files.h"
+#include "cli/nights.h"
 #include "cli/terminal.h"
 #include "coordinator/common/encoding.h"
 #include "language/frontend.h"
@@ -63,7 +64,12 @@ void write_signoff_pages(Client& client, const Night& night, Jobs jobs, const st
     return sources;
   };
   const std::map<std::string, std::string> pages = signoff_pages(night, jobs, sources_of);
-  for (const auto& [file, html] : pages) write_output_file(claim_page(folder, file), html);
+  try {
+    for (const auto& [file, html] : pages) write_output_file(claim_page(folder, file), html);
+  } catch (const std::exception&) {
+    void_old_reports({.signoff = folder});
+    throw;
+  }
   print_note(fmt::format("Wrote {} to {}.", counted(pages.size(), "sign-off page"), folder));
 }
 

@@ -53,13 +53,19 @@ class RunJudge {
         fabric_.done(state_))
       come_to_rest();
     // From the last, since the way on from a state is mostly by a later one.
+    size_t later = taken_.size();
+    std::vector<uint32_t> later_goals;  // Of the quiet state after so many steps, which has been judged.
     for (const auto& [steps, bytes] : std::views::reverse(quiet_states_)) {
       if (met_) break;
       decode(bytes, state_);
+      const std::span<const Step> rest = std::span(taken_).subspan(steps);
+      const size_t between = std::exchange(later, steps) - steps;
+      const std::vector<uint32_t> judged = std::exchange(later_goals, open_goals(fabric_, state_));
       const auto run_serves = [&](uint32_t goal) {
-        return makes_progress(std::span(taken_).subspan(steps), goal);
+        const bool has_way_later = std::ranges::count(judged, goal) != 0;
+        return is_way_out(has_way_later ? rest.first(between) : rest, goal, has_way_later);
       };
-      if (std::ranges::all_of(open_goals(fabric_, state_), run_serves)) continue;
+      if (std::ranges::all_of(later_goals, run_serves)) continue;
       const ProgressSearch::Answer answer = progress_.from(state_, states_to_judge_);
       if (answer == ProgressSearch::kImpossible) {
         met_ = ViolationKind::kStuck;
@@ -87,7 +93,7 @@ class RunJudge {
 
   // Whether these steps are a way out of the present state. That is far cheaper to tell than to search for
   // one.
-  bool makes_progress(std::span<const Step> steps, uint32_t goal) const {
+  bool is_way_out(std::span<const Step> steps, uint32_t goal, bool goes_on_from_end) const {
     State state = without_faults(fabric_.program(), state_);
     for (const Step step : steps) {
       if (is_never_a_way(fabric_.program(), step) || !fabric_.enabled(state, step)) return false;
@@ -95,7 +101,7 @@ class RunJudge {
       if (!outcome.ok()) return false;
       if (is_progress(outcome, goal)) return true;
     }
-    return false;
+    return goes_on_from_end;
   }
 
   void come_to_rest() {

@@ -72,6 +72,7 @@ def test_an_option_without_its_value_swallows_no_file(command, option, first, tm
     ["check", BLIND_RETRY, "--trace-out=out", "--html=./out"],
     ["check", BLIND_RETRY, "--junit=out", "--html=out"],
     ["report", "--junit=out", "--html=here/out"], ["check", "m.json", "--junit=here/m.json"],
+    ["replay", "m.json", "-DN=2", "--trace-out=m.json"],
     ["replay", "m.json", "--html=m.json"], ["report", "--cluster=m.json", "--junit=m.json"]])
 def test_no_output_takes_the_place_of_another_file_of_the_command(words, tmp_path):
     (tmp_path / "here").symlink_to(".")

@@ -172,3 +172,9 @@ def test_an_old_bug_is_green_only_if_it_is_caught(sign_off, browser, tiny):
     assert [(badge.text.split(":")[0], badge.get_attribute("class"))
             for badge in browser.find_elements(By.CSS_SELECTOR, ".badge")] == [
         ("caught", "badge safe"), ("missed", "badge violation")]
+
+
+def test_dropping_a_failed_size_from_the_manifest_turns_no_page_green_that_night(sign_off, tiny):
+    sign_off({"file": "tiny.ring", "params": {"BUG": [False, True]}}, status=1, options=["--night=trial"])
+    sign_off({"file": "tiny.ring", "params": {"BUG": [False]}}, status=0, options=["--night=trial"])
+    assert "1 of 2 variants proved" in tiny.read_text()

@@ -14,6 +14,7 @@
 #include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/origin.h"
+#include "cli/signoff.h"
 #include "cli/terminal.h"
 #include "coordinator/api/submission.h"
 #include "coordinator/common/clock.h"
@@ -102,7 +103,15 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   wait_for(client, jobs);
   const Night night =
       compare_night(client, {.manifest = manifest.name}, date, {.jobs = jobs}, options.report);
-  return write_report(client, night, jobs, options.report);
+  ReportOptions own = options.report;
+  const std::string folder = std::exchange(own.signoff, "");
+  const ExitStatus reported = write_report(client, night, jobs, own);
+  if (folder.empty()) return reported;
+  // A page answers for all that `report` shows, so also for the jobs of the night's other runs.
+  const NightJobs all = read_night(client, {.manifest = manifest.name}, date);
+  write_signoff_pages(client, compare_night(client, {.manifest = manifest.name}, date, all, own), all.jobs,
+                      folder);
+  return reported;
 }
 
 Action define_nightly(CLI::App& app) {
