@@ -85,7 +85,7 @@ TEST(CellFullDisk, ALapEndsSoThatItsWorkOutlastsTheEpoch) {
   MemberConfig config = cells_config(lanes);
   config.final_progress = lanes.first_length - 1;
   config.memory_bytes = 900'000;
-  config.disk_bytes = 120'000;
+  config.disk_bytes = 60'000;
   config.tuning.cell_states = 1 << 18;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model(lanes), config);
@@ -100,6 +100,7 @@ TEST(CellFullDisk, ALapEndsSoThatItsWorkOutlastsTheEpoch) {
     EXPECT_GE(states, most / 2);
     return HasFailure();
   });
+  EXPECT_GT(group.scratch->refusals, 0);
   EXPECT_NE(group.leader().status().last_trouble, "");
   expect_same_proof(group.finish(), on_one_thread(lanes));
 }

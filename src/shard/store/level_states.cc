@@ -103,6 +103,8 @@ uint64_t LevelStates::spill(uint64_t bytes, uint64_t kept_bytes) {
        ++index) {
     Block& block = held_.blocks[index];
     if (block.bytes < kLeastPageBytes) continue;
+    // What was in the rest before would otherwise decide how well it is compressed.
+    std::fill(block.data + this->block(index).state_bytes, block.data + block.bytes, 0);
     const std::optional<Stowed> page = file_->stow({block.data, block.bytes});
     if (!page) break;
     if (index + 1 == held_.blocks.size()) close_block();
