@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Random runs with an aim judge no `final` and no hang, and nor did the confirmation.
 
-**Fix.** Each literal state of the run is judged, and one that is done comes to rest first. If the shortened run fails, the run as it was found is tried. A hang that takes over 20,000 states to tell is not seen.
+**Fix.** Each literal state of the run is judged, and one that is done comes to rest first. If the shortened run fails, the run as it was found is tried. So is any run passed over whose way on takes more than 20,000 states to find or rule out. A first version accepted those, as a tester (a model) showed.
 
 **Cost.** Nothing measurable at 400 messages. Up to 0.4 s for a cover at real sizes.
 

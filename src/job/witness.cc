@@ -66,15 +66,20 @@ class RunJudge {
         return is_way_out(has_way_later ? rest.first(between) : rest, goal, has_way_later);
       };
       if (std::ranges::all_of(later_goals, run_serves)) continue;
-      const ProgressSearch::Answer answer = progress_.from(state_, states_to_judge_);
+      const ProgressSearch::Answer answer = progress_.from(state_, kStatesToJudgeAHang);
       if (answer == ProgressSearch::kImpossible) {
         met_ = ViolationKind::kStuck;
         taken_.resize(steps);
       }
-      if (answer == ProgressSearch::kUndecided) states_to_judge_ /= 2;
+      if (answer == ProgressSearch::kUndecided) {
+        is_undecided = true;
+        break;
+      }
     }
     return met_ ? std::optional(make_trace(fabric_.program(), taken_, *met_)) : std::nullopt;
   }
+
+  bool is_undecided = false;  // A state of the run may or may not be stuck.
 
  private:
   bool takes(Step step) { return passes(fabric_.apply(state_, taken_.emplace_back(step))); }
@@ -119,7 +124,6 @@ class RunJudge {
 
   const Fabric& fabric_;
   ProgressSearch progress_;
-  uint64_t states_to_judge_ = kStatesToJudgeAHang;
   State state_;
   std::vector<Step> taken_;
   std::vector<std::pair<size_t, std::string>> quiet_states_;  // Each after so many steps.
@@ -155,11 +159,13 @@ Witnessed witness_of(const Program& written, const Program& searched, const Aim&
   };
   if (std::optional<Unreal> unreal = why_unreal(written, searched, trace, reaches_aim))
     return {.needs = std::move(unreal->needs)};
-  if (const std::optional<Trace> bad = RunJudge(*semantics).violation_in(trace)) {
+  RunJudge judge(*semantics);
+  if (const std::optional<Trace> bad = judge.violation_in(trace)) {
     std::optional<Unreal> unreal = why_unreal(written, searched, *bad);
     if (!unreal) return {.violation = bad->violation.kind};
     if (unreal->needs.wants_room()) return {.needs = std::move(unreal->needs)};
   }
+  if (judge.is_undecided) return {.may_hang = true};
   return {.trace = std::move(trace)};
 }
 

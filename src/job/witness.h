@@ -25,6 +25,7 @@ struct Witnessed {
   std::optional<Trace> trace;  // A good run, in literal steps, up to the one that reaches the aim.
   std::optional<ViolationKind> violation;  // That it meets, or that one which is done comes to rest in.
   Needs needs;                             // The default bounds that it, or its violation, rests on.
+  bool may_hang = false;  // A short search found no way on from one of its states, and ruled none out.
 };
 
 // The path has small steps of `searched`, which is `written` with raised bounds.

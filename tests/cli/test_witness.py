@@ -132,3 +132,10 @@ def test_no_default_bound_makes_a_run_or_a_hang(tmp_path):
     (tmp_path / "a.ring").write_text("""fabric { } host a { } host b { } qp q: a <-> b;
         process p on a { for (n in 1..6) { send(q, n); poll(q); cover("sent"); } }""")
     run("witness", tmp_path / "a.ring", "--cover", "sent", status=0)
+
+
+def test_a_hang_that_is_too_large_to_judge_is_not_taken_for_none(tmp_path):
+    text = """fabric { } host h { mem go: bool; } process p on h { cover("begun"); await (go); }
+        service s on h { var x: 0..250; var y: 0..250;
+          loop { choose { when (x < 250) { x += 1; } when (y < 250) { y += 1; } } } }"""
+    assert "is known not to hang" in none_is_good(tmp_path, text, "--cover", "begun")

@@ -47,6 +47,7 @@ class WitnessSearch {
       runs_.runs = runs_.takes_faults ? UINT64_MAX : kRunsWithoutFaults;
       std::optional<Witnessed> found = next_run(true);
       if (found && found->violation) passed_over_ = found->violation;
+      may_hang_ |= found && found->may_hang;
       // Shrinking may have spoilt a good run.
       if (found && !found->trace && !found->needs.wants_room()) found = next_run(false);
       if (!found && (runs_.takes_faults || started_ == 0))
@@ -85,6 +86,7 @@ class WitnessSearch {
 
   std::string why_none() const {
     const std::string none = fmt::format("none of {} {}", counted(started_, "random run"), aim_.phrase);
+    if (may_hang_) return none + " and is known not to hang. Some may, which `ringcheck check` tells";
     if (passed_over_) {
       return fmt::format("{} without a violation. Some meet one ({}), which `ringcheck check` shows", none,
                          name_of(*passed_over_));
@@ -103,6 +105,7 @@ class WitnessSearch {
   Stopwatch watch_;
   ProgressLine progress_;
   uint64_t started_ = 0;
+  bool may_hang_ = false;
   std::optional<ViolationKind> passed_over_;
 };
 
