@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| [of 0.7.0](#of-070) | 97 | 92 | 5 (3) | 0 | 0 |
+| [of 0.7.0](#of-070) | 111 | 107 | 4 (3) | 0 | 0 |
 | of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
 | earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
@@ -53,20 +53,29 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [13](070-13-hang-behind-a-time-out-is-not-minimal.md) | A hang behind a time-out was called `minimal` at too great a depth | fixed |
 | [14, with 13](070-13-hang-behind-a-time-out-is-not-minimal.md) | A hang behind a time-out was called `minimal` at too great a depth | fixed |
 | [15](070-15-abandoned-end-keeps-unseen-receives.md) | The engines counted differently beside an abandoned end | fixed |
+| [16](070-16-chosen-steps-miss-a-cover.md) | `--reference` called a reachable cover unreached | fixed |
 | [17](070-17-regions-share-a-bit.md) | Regions 61 to 63 shared a bit | fixed |
 | [18](070-18-late-denial-drops-an-atomic.md) | The denial of a late packet dropped an earlier atomic | fixed |
 | [19](070-19-abort-beside-a-shutdown.md) | A permitted `abort` beside a shutdown was `stuck` | fixed |
 | [20](070-20-fair-finish-awaits-the-clock.md) | `fair finish` waited for a lease's hidden clock | fixed |
 | [21](070-21-named-goal-is-not-the-threads.md) | `progress(NAME)` did not serve the thread of that name | fixed |
 | [22](070-22-abort-for-an-exempt-goal.md) | An `abort for` an exempt goal became a plain `abort` | fixed |
+| [23](070-23-survives-a-fault-that-never-fired.md) | A `safe` claimed to survive a fault that never fired | fixed |
+| [24](070-24-control-message-is-called-a-retry.md) | A control message was called the retry of a failed send | fixed |
+| [25](070-25-hang-blames-an-exempt-process.md) | The summary of a hang blamed an exempt process | fixed |
+| [26](070-26-read-slots-are-called-unreused.md) | Slots that reads land in were called unreused | fixed |
+| [27](070-27-profile-calls-events-faults.md) | The profile called events and timers "faults" | fixed |
+| [28](070-28-upgrade-steps-name-nothing.md) | Three changes of 0.7.0 did not say what to write | fixed |
 | [29](070-29-found-wrap-bug-is-called-safe.md) | A bug near the wrap was found, and the job said `safe` | fixed |
 | [30](070-30-wrap-tried-in-too-little-room.md) | The wrap was tried with bounds of at most 8 | fixed |
 | [31](070-31-any-length-skips-the-wrap.md) | `any` and `--exhaustive` tried no wrap | fixed |
 | [32](070-32-wrap-misses-a-plain-comparison.md) | Five spellings of `tail > taken` were not tried at the wrap | fixed |
 | [33](070-33-wrap-depends-on-line-breaks.md) | Line breaks decided a verdict | fixed |
 | [34](070-34-wrap-accuses-a-correct-comparison.md) | Correct handling of a wrap was accused | fixed |
+| [35](070-35-fence-behind-a-recv-ends-the-proof.md) | The prover took all code behind `recv; mfence;` for dead | fixed |
 | [35](070-35-fence-behind-a-recv.md) | The prover took all that follows `recv; mfence;` for dead | fixed |
 | [36](070-36-read-amid-an-atomic.md) | The prover lacked a read that is sampled amid a later atomic | fixed |
+| [36](070-36-read-amid-an-ordered-atomic.md) | The prover lacked a read that is sampled amid a later atomic | fixed |
 | [37](070-37-prover-lacks-late-receives.md) | The prover never saw the program with late receives | fixed |
 | [38](070-38-cover-of-a-smaller-copy.md) | A cover that only a smaller copy reached counted as reached | fixed |
 | [39](070-39-time-limit-drops-a-hidden-violation.md) | At a limit on time, a `safe` lacked "A bound hides a violation" | fixed |
@@ -74,7 +83,7 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [41](070-41-cancel-drops-a-hunts-find.md) | A cancel dropped a find that was being shrunk | fixed |
 | [42](070-42-failed-try-ends-a-provable-job.md) | A long job ended at the limit of its try of `any` | fixed |
 | [43](070-43-lifted-hang-without-a-budget.md) | A guessed hang was replayed without a budget | fixed |
-| [44](070-44-prover-costs-the-verdict.md) | The prover's memory ended a job that a search proves | fixed |
+| [44](070-44-prover-costs-the-verdict.md) | A failure of the prover cost a job its verdict | fixed |
 | [45](070-45-prover-holds-a-tiny-job.md) | The prover held a tiny job until its time limit | partly fixed; the rest: open |
 | [46](070-46-upgrade-replaces-the-prover.md) | An upgrade replaced the prover under running workers | fixed |
 | [47](070-47-long-job-loses-covers.md) | The automatic `any` missed covers that the job reaches | fixed |
@@ -129,12 +138,17 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [K40](070-k40-long-gap-keeps-the-cluster-shut.md) | A restore after heavy damage left the cluster shut | fixed |
 | [new](070-new-any-drops-bound-hides-a-violation.md) | A proof for every length lacked "A bound hides a violation" | fixed |
 | [new](070-new-audit-at-line-zero.md) | A long proof stood still when its leaver's successor died | fixed |
-| [new](070-new-counters-that-are-not-tried.md) | Some counters are not tried at their wrap | open |
+| [new](070-new-copies-near-the-wrap.md) | The new copies accused sound rings, and missed some counters | fixed |
+| [new](070-new-counters-that-are-not-tried.md) | Some counters are not tried at their wrap | fixed |
+| [new](070-new-lap-of-ranges-lasts-minutes.md) | A lap of ranges lasted minutes | fixed |
 | [new](070-new-passing-exemption-hides-starvation.md) | An `exempt` that comes and goes hides a starvation | open |
+| [new](070-new-piece-for-a-lost-stranger.md) | A proof stood still after a change of leader | fixed |
+| [new](070-new-post-is-never-passed.md) | A post behind no buffered store was never passed by a later load | fixed |
 | [new](070-new-prover-lacks-fabric-8.md) | The prover lacked two kinds of run that fabric 8 adds | fixed |
 | [new](070-new-restore-drops-jobs-of-a-sound-disk.md) | A restore threw away the jobs of a sound disk | fixed |
 | [new](070-new-rolling-upgrade-from-0.4.0.md) | Coordinators of 0.4.0 and 0.5.0 could no longer be upgraded in turn | fixed |
 | [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | fixed |
+| [new](070-new-takeover-before-any-range.md) | A new leader dealt a range that its predecessor had | fixed |
 
 The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are these:
 

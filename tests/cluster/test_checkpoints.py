@@ -1,4 +1,5 @@
 """Searches that go on from a checkpoint."""
+import itertools
 import re
 import shutil
 from pathlib import Path
@@ -25,9 +26,13 @@ def await_new_group(cluster, job, losses):
         assert now["state"] != "finished" and now["recoveries"] <= losses, now
         return now
 
-    seen = eventually(lambda: (now := view())["recoveries"] == losses and now["workers"] == 2 and now)
-    for _ in range(2):
-        seen = eventually(lambda: (now := view())["states"] > seen["states"] and now)
+    def has_risen_twice():
+        counts.append(view()["states"])
+        return sum(earlier < later for earlier, later in itertools.pairwise(counts)) >= 2
+
+    counts = []
+    eventually(lambda: (now := view())["recoveries"] == losses and now["workers"] == 2)
+    eventually(has_risen_twice)
 
 
 def start_job_with_a_checkpoint(cluster):
@@ -82,4 +87,4 @@ def test_leaders_that_are_killed_as_they_begin_change_no_answer(cluster):
         cluster.kill(leader_of(cluster, job))
         cluster.up("--workers", 3, "--worker-memory", "1G")
         eventually(lambda: len(said_of(cluster, job, "begins")) > plans)
-    assert finish(cluster, job)["recoveries"] >= 1
+    assert finish(cluster, job)["recoveries"] >= 4

@@ -83,7 +83,7 @@ def start_frail_worker(cluster, folder):
     A process of its own sees to that, since the search would not wait for a test that is held up.
     """
     start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(folder)})
-    script = 'grep -q begins <(tail -n +1 --pid $$ -f "$0") && : >"$1"'
+    script = 'grep -q begins <(tail -n +1 -s 0.02 --pid $$ -f "$0") && : >"$1"'
     cluster.spawn(["bash", "-c", script, cluster.dir / "logs" / "frail.log", folder / "libc.so.6"])
 
 
