@@ -47,3 +47,12 @@ def test_sizing_the_queues_needs_no_more_memory_than_the_search(tmp_path):
     result = check(tmp_path, text, "--memory=256MiB", "--exhaustive")
     expect((result["verdict"], "sizing the queues" in str(result["reason"])),
            right=("safe", False), known=("incomplete", True))
+
+
+@known_bug("070-new-hang-after-an-early-death-is-not-minimal")
+def test_a_death_before_the_first_post_gives_the_shortest_hang(tmp_path):
+    text = """fabric { nic_failures = 1; dead_adapter = flushes; } host a { } host b { } qp link: a <-> b;
+        service caller on a { send(link, 0); if (poll(link) != OK && has_completion(link)) { poll(link); } }
+        process callee on b { recv(link); }"""
+    literal, quick = (check(tmp_path, text, *options)["violation"] for options in (["--literal"], []))
+    expect(quick["minimal"] and quick["depth"] > literal["depth"], right=False, known=True)
