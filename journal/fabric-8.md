@@ -12,6 +12,7 @@ We searched the reference and the front end for each such test.
 | on Arm, a store passes a load only if another thread names its word | Persistent words count too. No test shows it. |
 | a discarded read matters only if its answer is read | Deleted. |
 | strays only beside a `reset` | Also beside any `drained` whose false answer is used. To keep them always would add a step to the end of nearly every hang's trace. |
+| a doorbell can be outrun only on a host with another adapter | Also on one with a lease, whose end is news too (`efa-lease-outruns-doorbell.ring`). |
 | no places for words if the text has no write | Deleted. |
 
 These stay in the front end, each with its argument beside it. They have no `--without`, and only `Scenes.ThreadsThatNeverWakeChangeNoRun` checks them:
@@ -23,4 +24,6 @@ These stay in the front end, each with its argument beside it. They have no `--w
 
 **Wrong guess.** We thought that an orphan at a passive responder could show only through `drained`, and sought a reduction for it. But its denial also drops the atomics behind it.
 
-**Not done.** Bugs 1 to 8 were not put back one at a time under the general tests, and the scenes build no job's plan. The counts of `faa-revoke` left `bench/real-night/counts.json`, and need a new night.
+**What the scenes catch.** With the rules of fabric 7 put back together, they fail for bugs 5, 7 and 8, but not for 6 and 9.
+
+**Not done.** Bugs 1, 3 and 4 were not put back under them, and the scenes build no job's plan. The counts of `faa-revoke` left `bench/real-night/counts.json`, and need a new night.

@@ -32,7 +32,14 @@ bool can_be_outrun(const Program& program, const Doorbell& doorbell) {
     has_another_adapter |=
         program.host_of(end) == program.host_of(first) && !is_behind(program, doorbell, end);
   }
-  return has_another_adapter &&
+  // The end of a lease carries news too.
+  const bool has_lease =
+      !program.old.asks_who_looks && std::ranges::any_of(program.timers, [&](const DeclaredTimer& timer) {
+        return std::ranges::any_of(timer.outlasts, [&](uint32_t lease) {
+          return program.timers[lease].host == program.host_of(first);
+        });
+      });
+  return (has_another_adapter || has_lease) &&
          std::ranges::any_of(doorbell.ends,
                              [&](EndId end) { return drops_missed_notices(program.queue_pair_of(end)); }) &&
          first_to_ring(program, doorbell) != nullptr;
