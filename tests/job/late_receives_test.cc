@@ -47,7 +47,7 @@ TEST(LateReceives, LoseNoRunWhereAJobTakesThemAtOnce) {
 TEST(LateReceives, AddNoRunWhereAJobDoesWithout) {
   uint64_t spared = 0;
   uint64_t needed = 0;
-  for (uint64_t seed = 0; seed < 160 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 280 && !HasFailure(); ++seed) {
     const Variant variant = seed % 4 == 0 ? random_receive_posts(seed) : random_call_behind_a_receive(seed);
     SCOPED_TRACE(variant.files[0].text);
     const Program prompt = build_program(variant);

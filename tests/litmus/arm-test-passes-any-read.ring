@@ -48,5 +48,5 @@ service receiver on rx {
 
 // On an end that two threads share, an old answer can be true too.
 service other on rx {
-  if (WAY == 6) { recv(q[0]); taken = true; }
+  if (WAY == 6) { recv(q[0]); store_fence; taken = true; }
 }

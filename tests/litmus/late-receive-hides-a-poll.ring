@@ -17,6 +17,7 @@ qp out: near <-> far;
 process reaper on near {
   flush(out);
   await (has_completion(out));
+  mfence;
   post_recv(buffers);
   poll(out);
   if (FENCE) { mfence; }

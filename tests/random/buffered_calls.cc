@@ -141,8 +141,8 @@ Variant random_call_behind_a_receive(uint64_t seed) {
                 : "qp q: a <-> b { notices = 2; rnr = fail; reliable = true; }",
        dice.one_of(
            {"depth = 1;", "depth = 1;", "depth = 2;", "depth = 1; frees = ack;", "depth = 1; rnr = fail;"}),
-       fill("$1 $2 $3 $4", {aimed.before, has_pool ? "post_recv(pool);" : "recv(q);",
-                            dice.one_of({"", "", "", "", "mfence;"}), aimed.call}),
+       fill("$1 mfence; $2 $3 $4", {aimed.before, has_pool ? "post_recv(pool);" : "recv(q);",
+                                    dice.one_of({"", "", "", "", "mfence;"}), aimed.call}),
        dice.chance(65) ? aimed.look : stray_look,
        fill("$1 $2",
             {dice.maybe(has_pool ? 30 : 100, "send(q, 0);"),

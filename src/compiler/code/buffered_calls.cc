@@ -39,13 +39,13 @@ int64_t pass_on_calls(const Codegen& codegen, const std::vector<DirectionCode>& 
   int64_t wakes = 0;
   for (const auto& [index, counts] : codegen.layout.threads[thread].taken) {
     const BufferedCall& call = codegen.program.threads[thread].buffered_calls[index];
-    const Value taken = call.passes_stores ? 0 : counts.get(code, store);
+    const Value taken = counts.get(code, store);
     code.when(store != 0,
               [&, &counts = counts] { counts.set(code, store - 1, counts.get(code, store - 1) + taken); });
     counts.remove(code, store);
     if (call.code == Code::kRecv) {
       const DirectionCode& arriving = directions[peer_of(call.end)];
-      arriving.give_back_receives(select(store == 0, taken, 0));
+      arriving.give_back_receives(call.passes_stores ? 0 : select(store == 0, taken, 0));
       wakes |= arriving.wake_on_accept();
     } else {
       wakes |= directions[call.end].wake_senders();

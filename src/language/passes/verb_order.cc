@@ -107,14 +107,11 @@ bool can_find_taken(const Program& program, const Thread& self, const Instructio
          });
 }
 
-// By pc: it can wait behind something that the store buffer would not hold it behind. That is an earlier
-// call, which ends in a store; or on Arm, a store that a newer one has passed.
-std::vector<bool> behind_unlisted_stores(const Program& program, const Thread& thread) {
+// By pc: the store in which an earlier call ends can still be buffered there.
+std::vector<bool> behind_calls(const Thread& thread) {
   std::vector<bool> follows(thread.code.size());
   for (const Instruction& at : thread.code) {
-    if (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv ||
-        (at.code == Code::kStore && program.cpu == Cpu::kArm))
-      follows[at.next] = true;
+    if (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv) follows[at.next] = true;
   }
   spread(thread, true, of(Condition::kStoresCommitted), follows);
   return follows;
@@ -124,7 +121,7 @@ std::vector<bool> behind_unlisted_stores(const Program& program, const Thread& t
 std::vector<std::vector<bool>> find_missable_calls(const Program& program) {
   std::vector<std::vector<bool>> found;
   for (const Thread& thread : program.threads) {
-    std::vector<bool>& calls = found.emplace_back(behind_unlisted_stores(program, thread));
+    std::vector<bool>& calls = found.emplace_back(behind_calls(thread));
     for (Pc pc = 0; pc < calls.size(); ++pc) {
       const Instruction& at = thread.code[pc];
       calls[pc] = !program.old.asks_who_looks && program.cpu != Cpu::kSc &&

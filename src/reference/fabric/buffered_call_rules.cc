@@ -37,10 +37,9 @@ void pass_on_calls(Move& move, uint32_t thread, uint32_t store) {
   std::vector<BufferedStore>& stores = move.state.threads[thread].stores;
   for (uint32_t index = 0; index < stores[store].taken.size(); ++index) {
     const BufferedCall& call = move.program.threads[thread].buffered_calls[index];
-    if (call.passes_stores) continue;
     if (store > 0) {
       stores[store - 1].taken[index] += stores[store].taken[index];
-    } else if (call.code == Code::kRecv) {
+    } else if (call.code == Code::kRecv && !call.passes_stores) {
       for (uint32_t left = stores[store].taken[index]; left > 0; --left) give_back_receive(move, call.end);
     }
   }
