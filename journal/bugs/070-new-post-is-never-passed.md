@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A post begins with a store of its own where a later step can pass that, and another thread resets its end or acts on a false `has_room`.
 So does a `poll` or `recv` whose queue another thread tests, if it can follow another call, which the same tester showed.
-A timer or an `arm` behind a `poll` is still late only behind a store that the model has.
+So does a shared `arm` there (`call-hides-an-arm.ring`). A timer behind a `poll` is still late only behind a store that the model has.
 
 **Cost.** None on the examples and the benchmark protocols, once picks are narrowed first. Without that, rings that index one array of queue pairs seemed to share ends, and had twice the states. `arm-pollers-look-only-under-their-lock.ring` has twice the states, and needed a `store_fence` between its last `recv` and its flag.
 

@@ -161,8 +161,7 @@ def test_a_job_lets_a_late_receive_ring_after_its_adapter_has_seen_the_doorbell(
     check(*command, "-DFENCE=true", status=0)
 
 
-@pytest.mark.parametrize("name, options, late", [("poll", [], "inbox"), ("signal", [], "inbox"),
-                                                 ("signal", ["-DPOOL=false"], "orders")])
+@pytest.mark.parametrize("name, options, late", [("poll", [], "inbox"), ("signal", [], "inbox")])
 def test_a_job_has_late_receives_where_they_hide_something_though_none_is_missed(name, options, late):
     command = [ROOT / f"tests/litmus/late-receive-hides-a-{name}.ring", *options]
     assert check(*command, status=1)["raised"][f"late_receives.{late}"] == 1

@@ -126,7 +126,8 @@ std::vector<std::vector<bool>> find_missable_calls(const Program& program) {
       const Instruction& at = thread.code[pc];
       calls[pc] = !program.old.asks_who_looks && program.cpu != Cpu::kSc &&
                   (at.code == Code::kPost ? can_miss_post(program, thread, at)
-                                          : calls[pc] && can_find_taken(program, thread, at));
+                                          : calls[pc] && (can_find_taken(program, thread, at) ||
+                                                          (at.code == Code::kArm && thread.buffers_signals)));
     }
   }
   return found;
@@ -207,6 +208,7 @@ bool give_calls_stores(Program& program, Thread& thread, const std::vector<bool>
                 .word = word,
                 .text = at.code == Code::kPost   ? "begins a post"
                         : at.code == Code::kPoll ? "begins a poll"
+                        : at.code == Code::kArm  ? "begins an arm"
                                                  : "begins a recv"});
     if (is_tight && follows_store[pc]) make_optional(program, thread, pc);
   }
