@@ -16,5 +16,7 @@ It asks nothing about the order of statements. We first meant to demand that the
 
 **Cost.** Such variants get a second round. No example or benchmark protocol does that had none before: they give each end's notices and each send queue to one thread.
 
+In fabric 8, most calls and posts that can be missed also begin with a store of their own, so the first round now finds many of these runs.
+
 **Tests.** `test_a_job_has_late_receives_where_they_hide_something_though_none_is_missed`, on two new litmus files. For the whole kind, `LateReceives.AddNoRunWhereAJobDoesWithout` searches random variants in literal steps with and without late receives,
 and demands that the job asks for them wherever they add a state of memory.

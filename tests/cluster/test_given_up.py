@@ -6,7 +6,7 @@ import shutil
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
-from test_damage import database, log_of
+from test_damage import damage_value, database, log_of
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
@@ -459,13 +459,18 @@ def test_so_is_one_that_has_lost_the_ids_of_the_members(start_cluster):
     assert_everyone_has(cluster, job)
 
 
-def test_a_rebuild_keeps_the_jobs_of_a_sound_disk_behind_a_stop_of_all_three(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_a_hole", [False, True])
+def test_a_rebuild_keeps_the_jobs_of_a_lagging_disk_behind_a_stop_of_all(start_cluster, tmp_path, has_a_hole):
     """The damaged disk has kept its mark, and nothing since before that stop."""
     cluster = start_cluster(0)
     late = LateJobs(cluster, tmp_path, (0, 2))
-    for number in range(2):
-        late.submit(f"text {number}", *COORDINATORS)
+    entries = [late.submit(f"text {number}", *COORDINATORS)[1] for number in range(3)]
+    await_the_database(cluster, 0)
     cluster.stop(0)
+    if has_a_hole:
+        late.damage(0, entries[0])
+        damage_value(cluster, entries[0], 0)
+        del late.jobs["text 0"]
     cluster.await_ready(1, 2)
     save_job(cluster, 1, 2)
     cluster.kill(1, 2)

@@ -117,22 +117,28 @@ def test_a_backup_in_which_a_key_is_damaged_is_restored_whole(cluster, has_mark,
     assert_serves(cluster, 1, 2, 3, 4, 5, 6)
 
 
-def test_an_entry_whose_damaged_key_lies_ahead_does_not_keep_that_place(cluster):
+@pytest.mark.parametrize("strays, lost", [([5], []), ([4, 5], []), ([4], [4, 5])])
+def test_an_entry_whose_damaged_key_lies_ahead_does_not_keep_that_place(cluster, strays, lost):
     cluster.down()
+    if lost:  # Nothing then names the stray.
+        for number in lost:
+            damage_etcds_log(cluster, key_of(number), 1)
+        damage_value(cluster, key_of(lost[-1]), 1)
     data = folder(cluster, 1) / "etcd"
     (log,) = data.glob("member/wal/*.wal")
     overwrite(log, 0, bytes(64))  # Or the others would be refilled from that.
     content = database(cluster, 1).read_bytes()
-    flip(database(cluster, 1), [found.end() - 2 for found in re.finditer(key_of(5), content)], 0)
+    for number in strays:
+        flip(database(cluster, 1), [found.end() - 2 for found in re.finditer(key_of(number), content)], 0)
     for index in 0, 2:
         put_in(cluster, index)
     assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
     await_restore(cluster)
-    assert_serves(cluster, 1, 2, 3, 4, 5)
+    assert_serves(cluster, *(job for job in range(1, 6) if job + 1 not in lost))
     for _ in range(8):  # Past entry 15.
         save_job(cluster, *COORDINATORS)
-    assert "was lost" not in str(cluster.call(1, "/cluster")["troubles"])
+    assert str(cluster.call(1, "/cluster")["troubles"]).count("was lost") == len(lost)
 
 
 def test_a_job_whose_result_is_lost_runs_again_and_one_that_reused_it_stands(start_cluster):

@@ -72,28 +72,39 @@ nlohmann::json Gaps::answer(const nlohmann::json& request) const {
   return salvage(request.at("number"), request.at("id")).has_value();
 }
 
-// Nothing names these entries, so they are found by the one before. A history forks only with a restore or a
-// cold round, after which ids jump ahead. So one that records either is taken only from a store that had the
-// last cold round of this one. The entry `before` is lost on every disk, so the log records a restore in any
-// case.
+// Nothing names these entries. A history forks only with a restore or a cold round, after which ids jump
+// ahead. So the store that this member had until the last restore gives all that it has, if it had the last
+// cold round. Of any other, entries are found by the one before, and none that records a fork is taken. The
+// entry `before` is lost on every disk, so the log records a restore in any case.
 nlohmann::json Gaps::salvage_between(LogPosition after, uint64_t before, std::set<LogPosition> named) const {
   if (after.length + 1 >= before) return false;
-  for (const std::filesystem::path& store : kept_.set_aside()) {
+  const KeptDatabases::Paths stores = kept_.set_aside();
+  int64_t restored_ms = 0;
+  for (const auto& store : stores)
+    restored_ms = std::max(restored_ms, HighWater(store).on_disk().restored_ms);
+  for (const std::filesystem::path& store : stores) {
     const Remains remains(store, false, named);
     named.insert(remains.named().lower_bound({after.length + 1}),
                  remains.named().lower_bound({after.length + 2}));
-    const bool is_of_this_history =
-        HighWater(store).on_disk().standing.cold_ms == replicas_.mark().standing.cold_ms;
+    const HighWaterMark mark = HighWater(store).on_disk();
+    const bool is_of_this_history = mark.entries != 0 && mark.restored_ms == restored_ms &&
+                                    mark.standing.cold_ms == replicas_.mark().standing.cold_ms;
+    std::set<std::string> keys;
     LogPosition last = after;
     for (const auto& [number, entry] : remains.entries()) {
-      if (number == last.length + 1 && number < before && entry.previous == last.last_id &&
-          (is_of_this_history || !entry.is_restore))
-        last = {number, entry.id};
+      const bool is_next = number == last.length + 1;
+      if (number <= last.length || number >= before || (is_next && entry.previous != last.last_id)) continue;
+      // A damaged key can put an entry anywhere, so one behind a hole must be named.
+      const LogPosition place{number, entry.id};
+      const bool is_named =
+          remains.named().contains(place) || place == LogPosition{mark.entries, mark.last_id};
+      if (is_of_this_history ? !is_next && !is_named : !is_next || entry.is_restore) continue;
+      last = place;
+      keys.insert(entry_key(number));
     }
-    if (last == after) continue;
+    if (keys.empty()) continue;
     remains.visit_all([&](const KeyValue& pair) {
-      if (pair.key > entry_key(after.length) && pair.key <= entry_key(last.length))
-        replicas_.save_again(pair, kGapReadTimeout);
+      if (keys.contains(pair.key)) replicas_.save_again(pair, kGapReadTimeout);
     });
     return true;
   }

@@ -298,13 +298,16 @@ void JobLog::record_restore() {
 }
 
 // Damage to its key can put an earlier entry at a place that is still to come, and a restore then copies that
-// to every member. The entry has been read at its own place, so nothing goes with this copy.
+// to every member. The entry has been read or given up at its own place, so nothing goes with this copy.
 void JobLog::clear_place(uint64_t number, Duration timeout) const {
   const KeyValue stored{entry_key(number), replicas_.own_values({entry_key(number)}, timeout).at(0)};
   const std::optional<EntryHead> head = head_of_entry(stored.value);
   const auto is_earlier = [&](const JobIndex&) {
-    const auto found = std::ranges::find(ids_, head.value().id);
-    return found != ids_.end() && std::cmp_less(found - ids_.begin(), number);
+    const auto is_before = [&](uint64_t id, uint64_t place) {
+      const auto found = std::ranges::find(ids_, id);
+      return found != ids_.end() && std::cmp_less(found - ids_.begin(), place);
+    };
+    return is_before(head.value().id, number) || is_before(head.value().previous, number - 1);
   };
   if (!head || !read(is_earlier)) return;
   spdlog::warn("{} holds a copy of an earlier entry, which is deleted", stored.key);

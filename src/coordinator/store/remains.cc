@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "coordinator/common/encoding.h"
@@ -75,6 +76,12 @@ Remains::Remains(const std::filesystem::path& data_dir, bool ends_the_log,
                       won.contains(place), before != entries_.end() && before->second.id == entry.previous,
                       entry.is_marker);
   };
+  std::unordered_map<uint64_t, uint64_t> first_places = {{mark.last_id, mark.entries}};  // By id.
+  for (const LogPosition place : named_) first_places.emplace(place.last_id, place.length);
+  const auto belongs_earlier = [&](LogPosition place) {
+    const auto first = first_places.find(place.last_id);
+    return first != first_places.end() && first->second < place.length;
+  };
   for (const auto& [number, entry] : found) {
     const auto [is_marked, is_named, has_won, follows, is_marker] = claim(number, entry);
     const bool is_last =
@@ -82,7 +89,7 @@ Remains::Remains(const std::filesystem::path& data_dir, bool ends_the_log,
     if (!is_marked && !is_named && !has_won && !(ends_the_log && is_last && follows)) continue;
     Entry& best = entries_.try_emplace(number, entry).first->second;
     if (claim(number, entry) > claim(number, best)) best = entry;
-    if (follows && number > mark.entries) end_ = {number, best.id};
+    if (follows && number > mark.entries && !belongs_earlier({number, best.id})) end_ = {number, best.id};
   }
 }
 
