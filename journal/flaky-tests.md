@@ -109,4 +109,11 @@ About 20 tests therefore still need their job to last some seconds. Also left ar
 | Three tests that wait for etcd; a fourth | 20 of 20; 4 of 4 |
 | Every node killed, with the first version of its wait | 20 of 20 |
 | Quick kills, in its first version | 20 of 20 |
+| The last version of both, up to their last kill | 20 of 20 |
+| Quick kills, whole, in their last version | 11 of 11 |
+| Every node killed, whole, in its last version | 4 of 7 |
+| All of `test_long_proofs.py` | 5 of 10 |
 | The small campaign; that of the store; that of cells | 3 of 3; 1 of 1; 1 of 1 |
+
+**The failures** came when I ran eleven clusters on those five cores, beside builds, with about 30 runnable threads on each. Three rounds passed the 300 s that `wait` may take. Their jobs had five recoveries and were still closing levels, at a tenth of their usual speed.
+Five rounds of the long proofs had an error in a fixture, presumably in its `check`, of which one was still running after four minutes. I stopped those before they said why. No core was idle that day, so the three rounds on idle cores were not run.

@@ -1,6 +1,6 @@
 # A `restore` was dropped, or struck later
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the operator's tools (a model), as K17. [Its own file](050-new-restore-on-three-images.md) has the first three fixes, after which all three cases were gone. Another tester of those tools (a model) then broke the third in two ways.
 

@@ -1,6 +1,6 @@
 # A post behind no buffered store was never passed by a later load
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of fabric 8 (a model). 0.7.0 has it too.
 

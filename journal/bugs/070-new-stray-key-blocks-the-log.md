@@ -1,6 +1,6 @@
 # One flipped bit in a restored backup stopped all writes later
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the operator's tools (a model). 0.7.0 has it too.
 

@@ -1,6 +1,6 @@
 # Untrue things on the pages
 
-State: open
+State: partly fixed; the rest: open
 
 **Found by** a tester of the pages (a model), in a browser.
 

@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| [of 0.7.0](#of-070) | 111 | 107 | 4 (3) | 0 | 0 |
+| [of 0.7.0](#of-070) | 117 | 102 | 15 (9) | 0 | 0 |
 | of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
 | earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
@@ -25,12 +25,13 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [a repeated proof](070-proof-past-max-states-is-repeated.md), [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
+| It was never reproduced, or is known only from reading. | [a repeated proof](070-proof-past-max-states-is-repeated.md), [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md), [sound entries that a restore gave up](070-new-restore-drops-jobs-of-a-sound-disk.md), [a timer behind a `poll`](070-new-post-is-never-passed.md) |
 | Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
 | It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
+| None has been written yet. | [the pages](070-new-untrue-pages.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md), [atomics](070-new-default-atomics-lack-a-run.md), [early notices](070-new-early-notice-is-never-late.md), [a starved poster](070-new-dead-reset-makes-a-poster-starve.md) |
 | What is left has no right answer that a test could expect. | [62](050-62-reboot-in-the-walk-back.md), [clones](050-new-renamed-host.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md), [a backup without its mark](070-73-backup-without-its-mark.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md), [a backup without its mark](070-73-backup-without-its-mark.md), [a `restore` that cannot ask](070-71-restore-is-dropped-or-strikes-later.md) |
 
 ## Of 0.7.0
 
@@ -73,8 +74,6 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [33](070-33-wrap-depends-on-line-breaks.md) | Line breaks decided a verdict | fixed |
 | [34](070-34-wrap-accuses-a-correct-comparison.md) | Correct handling of a wrap was accused | fixed |
 | [35](070-35-fence-behind-a-recv-ends-the-proof.md) | The prover took all code behind `recv; mfence;` for dead | fixed |
-| [35](070-35-fence-behind-a-recv.md) | The prover took all that follows `recv; mfence;` for dead | fixed |
-| [36](070-36-read-amid-an-atomic.md) | The prover lacked a read that is sampled amid a later atomic | fixed |
 | [36](070-36-read-amid-an-ordered-atomic.md) | The prover lacked a read that is sampled amid a later atomic | fixed |
 | [37](070-37-prover-lacks-late-receives.md) | The prover never saw the program with late receives | fixed |
 | [38](070-38-cover-of-a-smaller-copy.md) | A cover that only a smaller copy reached counted as reached | fixed |
@@ -110,7 +109,7 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [68](070-68-hardened-workers-pass-as-healthy.md) | Workers that could not run new code passed as healthy | fixed |
 | [69](070-69-count-and-outlook-after-a-change.md) | The count stayed low after a loss, and the outlook fell to message 0 | fixed |
 | [70](070-70-moved-cluster-file-orphans-the-bookmark.md) | A moved `cluster.json` still lost its bookmark | fixed |
-| [71](070-71-restore-is-dropped-or-strikes-later.md) | A `restore` was dropped, or struck later | fixed |
+| [71](070-71-restore-is-dropped-or-strikes-later.md) | A `restore` was dropped, or struck later | partly fixed; the rest: open |
 | [72](070-72-restore-gives-up-sound-jobs.md) | A restore gave up sound jobs, or named the wrong disk | fixed |
 | [73](070-73-backup-without-its-mark.md) | A backup without its mark lost a job untold | partly fixed; the rest: open |
 | [74](070-74-safe-omits-a-worker.md) | After disks went back in time, a `safe` omitted a worker | fixed |
@@ -131,6 +130,7 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [89](070-89-ladder-claims-for-all-sizes.md) | A ladder's page claimed for all sizes what one rung showed | fixed |
 | [90](070-90-page-omits-notes-and-skipped-sizes.md) | A page gave another text's lines, and omitted skipped sizes | fixed |
 | [91](070-91-merged-steps-hide-prefixes.md) | Merged steps hid the prefixes of a log | fixed |
+| [92](070-92-conform-gives-up-on-orderly-logs.md) | `conform` gave up on an orderly log, or stalled beside an `exempt` | fixed |
 | [93](070-93-witness-fails-behind-a-choice.md) | `witness` could not replay a cover behind an `any` | fixed |
 | [94](070-94-conform-wrong-statuses.md) | `conform` failed on a large id, took an unknown word for a departure, and understated its best run | fixed |
 | [95](070-95-ladder-has-one-rungs-time.md) | A ladder's row had one rung's time | fixed |
@@ -138,17 +138,24 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [K40](070-k40-long-gap-keeps-the-cluster-shut.md) | A restore after heavy damage left the cluster shut | fixed |
 | [new](070-new-any-drops-bound-hides-a-violation.md) | A proof for every length lacked "A bound hides a violation" | fixed |
 | [new](070-new-audit-at-line-zero.md) | A long proof stood still when its leaver's successor died | fixed |
-| [new](070-new-copies-near-the-wrap.md) | The new copies accused sound rings, and missed some counters | fixed |
+| [new](070-new-copies-near-the-wrap.md) | The new copies accused sound rings, and missed some counters | partly fixed; the rest: open |
 | [new](070-new-counters-that-are-not-tried.md) | Some counters are not tried at their wrap | fixed |
+| [new](070-new-dead-reset-makes-a-poster-starve.md) | A `reset` that never runs makes a poster starve | open |
+| [new](070-new-dead-write-sizes-a-queue.md) | A write that never runs sizes the placement queue | open |
+| [new](070-new-default-atomics-lack-a-run.md) | The default `atomics = any` lacks a run of `atomics = ordered` | open |
+| [new](070-new-early-notice-is-never-late.md) | With `landing = ordered`, `notice = early` lacks runs of `notice = ordered` | open |
+| [new](070-new-hang-after-an-early-death-is-not-minimal.md) | A hang after an early death is called `minimal` a step too late | open |
 | [new](070-new-lap-of-ranges-lasts-minutes.md) | A lap of ranges lasted minutes | fixed |
+| [new](070-new-lease-outruns-a-doorbell.md) | An unused queue pair decided whether a lease's end could outrun a receive | fixed |
 | [new](070-new-passing-exemption-hides-starvation.md) | An `exempt` that comes and goes hides a starvation | open |
 | [new](070-new-piece-for-a-lost-stranger.md) | A proof stood still after a change of leader | fixed |
-| [new](070-new-post-is-never-passed.md) | A post behind no buffered store was never passed by a later load | fixed |
+| [new](070-new-post-is-never-passed.md) | A post behind no buffered store was never passed by a later load | partly fixed; the rest: open |
 | [new](070-new-prover-lacks-fabric-8.md) | The prover lacked two kinds of run that fabric 8 adds | fixed |
-| [new](070-new-restore-drops-jobs-of-a-sound-disk.md) | A restore threw away the jobs of a sound disk | fixed |
+| [new](070-new-restore-drops-jobs-of-a-sound-disk.md) | A restore threw away the jobs of a sound disk | partly fixed; the rest: open |
 | [new](070-new-rolling-upgrade-from-0.4.0.md) | Coordinators of 0.4.0 and 0.5.0 could no longer be upgraded in turn | fixed |
-| [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | fixed |
+| [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | partly fixed; the rest: open |
 | [new](070-new-takeover-before-any-range.md) | A new leader dealt a range that its predecessor had | fixed |
+| [new](070-new-untrue-pages.md) | Untrue things on the pages | partly fixed; the rest: open |
 
 The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are these:
 
@@ -165,7 +172,6 @@ The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are
 | | A slow disk makes no member a straggler | open | Only a clock shows it. |
 | | Past 100 million messages, [a cover stays unconfirmed](070-47-long-job-loses-covers.md) | open | It takes minutes to show. |
 | | A cancelled job's result [lacks `smaller_sizes`](070-51-first-trace-drops-smaller-sizes.md) | open | None was written. |
-| | `restore` [cannot ask](070-71-restore-is-dropped-or-strikes-later.md) the cluster of a folder that has moved | open | The program cannot tell it from a rightful restore. |
 
 K42, two tests that failed now and then, were [wrong waits](../flaky-tests.md#a-second-look).
 

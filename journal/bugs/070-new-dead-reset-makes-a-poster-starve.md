@@ -1,0 +1,13 @@
+# A `reset` that never runs makes a poster starve
+
+State: open
+
+**Found by** a tester of fabric 8 (a model). It is new with [the store of a post](070-new-post-is-never-passed.md).
+
+**How it showed.** Two threads post on one end, under `fair finish`. That is `safe`, and `starved` once unreachable code has a `reset`. One of the two is wrong.
+
+**Cause.** `can_miss_post` gives a post its store only beside another thread's `reset` or `has_room`. Other posts wait behind that store, so a fair run can starve them.
+
+**Fix.** Not tried. Either such a post always has its store beside a fair goal, or that store holds nobody up in a fair run.
+
+**Test.** None yet.
