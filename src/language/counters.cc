@@ -21,7 +21,7 @@ bool is_comparison(Op op) { return op >= Op::kEq && op <= Op::kGe; }
 bool gives_truth(Op op) { return is_comparison(op) || op == Op::kNot || op == Op::kAnd || op == Op::kOr; }
 
 CounterShape reduced(const CounterShape& value, int64_t divisor) {
-  if (divisor < kLeastWideModulus) return {};
+  if (is_small_modulus(divisor)) return {};
   if (!is_wide_modulus(divisor) || value.is_opaque) return value;
   if (value.counters + value.counts == 0) return {};
   return {.counters = 1,
@@ -161,7 +161,7 @@ void CounterFlow::add_sources(const Flow& flow, ExprId id, std::set<uint32_t>& c
   const int64_t divisor = divisor_of(program_, expr);
   if (expr.op == Op::kVar) cells.insert(first_variables_[flow.thread] + expr.value);
   if (expr.op == Op::kConst && expr.value < 0) signs |= kSubtracts;
-  if (expr.op == Op::kVar || gives_truth(expr.op) || (divisor != 0 && divisor < kLeastWideModulus)) return;
+  if (expr.op == Op::kVar || gives_truth(expr.op) || (divisor != 0 && is_small_modulus(divisor))) return;
   if (expr.op == Op::kAdd || expr.op == Op::kMul || expr.op == Op::kShl) signs |= kAdds;
   if (expr.op == Op::kSub || expr.op == Op::kNeg) signs |= kAdds | kSubtracts;
   for (const ExprId operand : {expr.op == Op::kCond ? kNone : expr.a, expr.b, expr.c})
@@ -214,7 +214,8 @@ int64_t CounterFlow::modulus_by_hand(const Type& type, const std::vector<bool>& 
     return is_comparison(test.op) && (is_top(test.a) || is_top(test.b));
   };
   if (!is_set_back || std::ranges::none_of(program_.exprs, tests_top)) return 0;
-  return type.high % 2 == 0 ? type.high : type.high + 1;  // It may hold its modulus for a moment.
+  // It may hold its modulus for a moment.
+  return type.high % 2 == 0 && is_wide_modulus(type.high) ? type.high : type.high + 1;
 }
 
 void CounterFlow::find_wraps_by_hand(const std::vector<bool>& behind, std::vector<bool> cycle) {
@@ -359,7 +360,7 @@ void CounterFlow::note_reduction(const CounterShape& value, int64_t divisor, Loc
   if (is_wide_modulus(divisor) && value != CounterShape()) found_.moduli.insert(divisor);
   if (!value.wraps()) return;
   found_.feel_wrap |= value.is_opaque || value.modulus % divisor != 0;
-  if (divisor >= kLeastWideModulus || value.is_opaque) return;
+  if (!is_small_modulus(divisor) || value.is_opaque) return;
   found_.divisors.insert(divisor);
   found_.reach = std::max(found_.reach, divisor);
   if (value.modulus % divisor != 0) found_.jumps.insert(where);

@@ -19,8 +19,11 @@ inline constexpr std::string_view kModulusDefine = "fabric.modulus";
 // A wider counter stands for one that never wraps.
 inline constexpr int64_t kMostWideModulus = int64_t{1} << 40U;
 
+// `% 0xFFFF` is a common slip for `& 0xFFFF`, and as far out of a run's reach.
+constexpr bool is_small_modulus(int64_t modulus) { return modulus < kLeastWideModulus - 1; }
+
 constexpr bool is_wide_modulus(int64_t modulus) {
-  return modulus >= kLeastWideModulus && modulus <= kMostWideModulus;
+  return !is_small_modulus(modulus) && modulus <= kMostWideModulus;
 }
 
 // A constant of this size is taken for a part of a wide modulus, such as its half.
@@ -30,7 +33,7 @@ constexpr bool is_wide_constant(int64_t value) {
 }
 
 constexpr bool is_narrow(const Type& type) {
-  return type.high < kLeastWideModulus - 1 && type.low > -kLeastWideModulus / 2;
+  return type.high < kLeastWideModulus - 2 && type.low > -kLeastWideModulus / 2;
 }
 
 struct WideCounters {

@@ -170,6 +170,7 @@ def test_it_is_told_at_once_and_in_the_result(tmp_path):
     BY_RESET,
     NUMBERING,
     UNWRAPPED,
+    UNWRAPPED | {"room": SOUND["room"] + " assume(n < 6);"},
     UNWRAPPED | NUMBERING,
     NUMBERING | {"wait": "await (tail - taken != 0);"},
     UNWRAPPED | {"wrap": "100000", "room": SOUND["room"] + " assert(head <= sent);"},
@@ -222,9 +223,29 @@ def test_no_artefact_of_a_copy_accuses_a_sound_ring(tmp_path, changes, slot, slo
     ORDERED | {"type": "-WRAP / 2..WRAP / 2 - 1 = 0", "step": "X = (X + 1 << 32) >> 32;"},
     ORDERED | {"wrap": "65536", "type": "-32768..32767 = 0", "step": "X = (X + 32769) % 65536 - 32768;"},
     ORDERED | {"type": "mod WRAP = 5000"},
+    {"wait": "await (tail != 0 && tail != taken);", "room": SOUND["room"] + " assume(n < 6);"},
+    {"wait": "await (tail != 0 && tail != taken);", "room": SOUND["room"] + " assume(n < 14);"},
+    ORDERED | BY_CHOICE | {"room": SOUND["room"] + " assume(n < 6);"},
+    {"wrap": "0xFFFF"},  # Two slots do not divide it.
+    BY_REMAINDER | {"wrap": "0xFFFF"},
 ])
 def test_no_sentinel_sign_or_start_lets_a_wrap_pass(tmp_path, changes):
     run("check", ring(tmp_path, **changes), status=3)
+
+
+@pytest.mark.parametrize("changes", [
+    ORDERED | BY_CHOICE,
+    {"wait": "var back: mod WRAP = taken - 1; await (tail > (back + 1) % WRAP);"},
+    ORDERED | {"type": "-WRAP / 2..WRAP / 2 - 1 = 0", "step": "X = (X + 1 << 48) >> 48;"},
+])
+def test_many_slots_do_not_make_a_short_job_pass_for_one_that_wraps(tmp_path, changes):
+    file = ring(tmp_path, wrap="65536", **changes)
+    run("check", file, "-DSLOTS=256", "-DMESSAGES=256", status=3)
+
+
+def test_a_modulus_of_65535_is_safe_with_slots_that_divide_it(tmp_path):
+    run("check", ring(tmp_path, wrap="0xFFFF"), "-DSLOTS=3", status=0)
+    run("check", ring(tmp_path, wrap="0xFFFF", **UNWRAPPED), "-DSLOTS=3", status=0)
 
 
 def test_a_counter_of_62_bits_never_wraps(tmp_path):

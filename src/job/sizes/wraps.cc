@@ -173,14 +173,17 @@ class WrapTrial {
         max_states_(max_states) {}
 
   WrapTry make() {
-    const std::optional<WrapTry> narrow = with_small_modulus();
+    std::optional<WrapTry> narrow = with_small_modulus();
+    if (narrow && narrow->is_safe() && is_cut_short_) narrow.reset();
     if (narrow && narrow->violation && (!counters_.number_messages || counters_.have_sentinel))
       return *narrow;
     if (narrow && narrow->is_safe() && has_wrapped_all_ && counters_.checks.empty()) return *narrow;
     const std::optional<WrapTry> moved = with_moved_start();
     // That copy reads a counter from its start where it meets a constant, so it never meets a sentinel.
     if (!narrow && moved && moved->is_safe() && counters_.have_sentinel)
-      return {.undecided = "one is tested for a constant, and no copy with a small modulus could be made"};
+      return {.undecided =
+                  "one is tested for a constant, and no copy with a small modulus could run to its wrap (let "
+                  "the length be a parameter that nothing limits, or give the counter a small modulus)"};
     if (!moved) return narrow.value_or(WrapTry{.undecided = "each copy has a violation without a wrap"});
     return narrow && !narrow->undecided.empty() && !moved->violation ? *narrow : *moved;
   }
@@ -208,6 +211,7 @@ class WrapTrial {
       has_wrapped_all_ = std::ranges::all_of(counters_.sources, [&](const WideCounters::Source& source) {
         return source.falls || wraps.contains(source.where);
       });
+      is_cut_short_ = !verdict.program->has_progress && !verdict.reached()[Points::kDone];
       return {};
     }
     if (!verdict.violations.empty()) {
@@ -290,6 +294,7 @@ class WrapTrial {
   const int64_t lap_;
   const uint64_t max_states_;
   bool has_wrapped_all_ = false;  // In the last copy that was safe.
+  bool is_cut_short_ = false;     // None of its runs got to the end, as under an `assume` on the length.
 };
 
 }  // namespace
@@ -320,8 +325,7 @@ bool has_own_wraps(const JobVerdict& safe, const WrapTry& tried) {
   const WideCounters counters = wide_counters(safe.program->variant);
   const bool is_long =
       safe.program->has_progress ||
-      (!counters.moduli.empty() &&
-       longest_stream(*safe.program) >= *counters.moduli.begin() / std::max<int64_t>(counters.reach, 1));
+      (!counters.moduli.empty() && longest_stream(*safe.program) >= *counters.moduli.begin());
   const std::set<Location> wraps = wraps_of(safe);
   const auto has_wrapped = [&](const WideCounters::Source& source) { return wraps.contains(source.where); };
   return (is_long || (!tried.violation && !counters.sources.empty())) &&
