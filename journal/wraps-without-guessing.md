@@ -23,11 +23,12 @@ The objections of `counters-of-real-width.md` were met so: a constant within 1,0
 
 ## Costs
 
-Over the 40 rings of `tests/cli/test_wraps.py`, a job with its tries takes about 0.3 s, and 2 s at 128 slots. `bench/deep-bugs/duplex-credits.ring` with 32-bit counters takes 11 s, where 0.7.0 took 1.5: its two streams make the copy large, so a lean one with a modulus of two laps stands in. The code grew by about 900 lines. The old pass stays, since traces of 0.7.0 that have `fabric.wrap` replay under it.
+Over the 40 rings of `tests/cli/test_wraps.py`, a job with its tries takes about 0.3 s, and 2 s at 128 slots. `bench/deep-bugs/duplex-credits.ring` with 32-bit counters takes 11 s, where 0.7.0 took 1.5: its two streams make the copy large, so a lean one with a modulus of two laps stands in. `examples/standby-replay.ring` with a 32-bit count and two rings takes 80 s on one crowded core, where 0.7.0 took 3. The code grew by about 900 lines. The old pass stays, since traces of 0.7.0 that have `fabric.wrap` replay under it.
 
 ## What is still not tried
 
 - A plain range that is wrapped by hand, if no length wraps it.
-- A sentinel, if an `assume` keeps the copy from its wrap. A modulus of 65,535.
+- A test for a constant, in a variant with no stream or on a counter that no length wraps. Calling that undecided refused a litmus test that counts to 109,999, and would refuse each epoch that skips 0.
+- A modulus below 65,535.
 - A wrap of fewer than 16 bits, as in `(tail & 0xff) > (taken & 0xff)`.
 - A counter that no length wraps, if the variant relies on its start so that the control fails. Its `safe` is true of every length, and has the caveat that nothing wrapped.

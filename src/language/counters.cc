@@ -401,9 +401,14 @@ void CounterFlow::note_comparison(uint32_t thread, const Expr& expr) {
                       std::ranges::any_of(program_.streams, is_length);
   (is_end ? found_.number_messages : found_.feel_wrap) = true;
   if (is_end) return;
-  found_.have_sentinel |=
-      (expr.op == Op::kEq || expr.op == Op::kNe) && other.op == Op::kConst && is_counter &&
-      (other.value < 2 || std::ranges::count(program_.streams, other.value, &Stream::messages) == 0);
+  if (other.op == Op::kConst && is_counter &&
+      (other.value < 2 || std::ranges::count(program_.streams, other.value, &Stream::messages) == 0)) {
+    if (expr.op == Op::kEq || expr.op == Op::kNe) {
+      found_.have_sentinel = true;
+    } else {
+      found_.bounds.insert(other.value);
+    }
+  }
   note_reach(thread, expr.a);
   note_reach(thread, expr.b);
 }

@@ -55,6 +55,7 @@ struct WideCounters {
   std::set<Location> jumps;          // and where one does not divide the modulus.
   std::set<int64_t> starts;          // The values that counters begin with.
   std::set<int64_t> wide_constants;  // That meet a counter.
+  std::set<int64_t> bounds;          // The constants that one is ordered against, but for lengths.
   int64_t reach = 0;                 // The largest other constant that meets a counter.
 };
 

@@ -226,6 +226,8 @@ def test_no_artefact_of_a_copy_accuses_a_sound_ring(tmp_path, changes, slot, slo
     {"wait": "await (tail != 0 && tail != taken);", "room": SOUND["room"] + " assume(n < 6);"},
     {"wait": "await (tail != 0 && tail != taken);", "room": SOUND["room"] + " assume(n < 14);"},
     ORDERED | BY_CHOICE | {"room": SOUND["room"] + " assume(n < 6);"},
+    {"wait": "await (tail > 0 && tail != taken);", "loop": "assert(MESSAGES < 9); " + SOUND["loop"]},
+    {"wait": "await (tail < 60000 && tail != taken);", "wrap": "65536"},
     {"wrap": "0xFFFF"},  # Two slots do not divide it.
     BY_REMAINDER | {"wrap": "0xFFFF"},
 ])
@@ -241,6 +243,18 @@ def test_no_sentinel_sign_or_start_lets_a_wrap_pass(tmp_path, changes):
 def test_many_slots_do_not_make_a_short_job_pass_for_one_that_wraps(tmp_path, changes):
     file = ring(tmp_path, wrap="65536", **changes)
     run("check", file, "-DSLOTS=256", "-DMESSAGES=256", status=3)
+
+
+def test_a_level_or_a_number_may_have_a_bound_though_the_length_is_fixed(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { } stream jobs: 6;
+        process p on h {
+          var level: mod 65536;
+          for (n in 1..6) { if (level > 0) { level -= 1; } else { level += 1; } deliver(jobs, n); }
+        }""")
+    run("check", tmp_path / "a.ring", status=0)
+    file = ring(tmp_path, **UNWRAPPED | NUMBERING)
+    file.write_text(file.read_text().replace("sent < MESSAGES", "sent <= 4").replace(": MESSAGES;", ": 5;"))
+    run("check", file, status=0)
 
 
 def test_a_modulus_of_65535_is_safe_with_slots_that_divide_it(tmp_path):

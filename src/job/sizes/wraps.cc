@@ -179,8 +179,7 @@ class WrapTrial {
       return *narrow;
     if (narrow && narrow->is_safe() && has_wrapped_all_ && counters_.checks.empty()) return *narrow;
     const std::optional<WrapTry> moved = with_moved_start();
-    // That copy reads a counter from its start where it meets a constant, so it never meets a sentinel.
-    if (!narrow && moved && moved->is_safe() && counters_.have_sentinel)
+    if (!narrow && moved && moved->is_safe() && needs_small_modulus())
       return {.undecided =
                   "one is tested for a constant, and no copy with a small modulus could run to its wrap (let "
                   "the length be a parameter that nothing limits, or give the counter a small modulus)"};
@@ -201,6 +200,19 @@ class WrapTrial {
   }
 
  private:
+  // A moved start reads a counter from its start where it meets a small constant, and comes near no wide one
+  // but those that shrink with the modulus. A level, or a message's number, keeps to its bounds.
+  bool needs_small_modulus() const {
+    if (copies_.own_length() == 0) return false;  // It has no length that could grow.
+    if (counters_.have_sentinel) return true;
+    const bool are_levels =
+        !counters_.sources.empty() && std::ranges::all_of(counters_.sources, &WideCounters::Source::falls);
+    const bool shrinks = language::Narrowing(counters_, 2 * lap_ + 1).largest() != 0;
+    return !are_levels && !counters_.number_messages &&
+           std::ranges::any_of(counters_.bounds,
+                               [&](int64_t bound) { return !is_wide_constant(bound) || !shrinks; });
+  }
+
   WrapTry decided(const Sizes& sizes, uint64_t max_states = UINT64_MAX) {
     const std::optional<Program> copy = copies_.at(sizes);
     if (!copy) return {.undecided = fmt::format("it does not compile with {}", options_of_sizes(sizes))};
