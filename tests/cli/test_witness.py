@@ -100,7 +100,9 @@ def test_bad_input_is_named(small, flags, message):
 
 def none_is_good(folder, text, *flags):
     (folder / "a.ring").write_text(text)
-    return one_line(run("witness", folder / "a.ring", "--seconds", 3, *flags, status=3).stderr)
+    said = one_line(run("witness", folder / "a.ring", "--seconds", 3, *flags, status=3).stderr)
+    assert "none of 0 " not in said
+    return said
 
 
 def test_a_run_does_not_finish_in_a_false_final_even_one_that_a_late_write_brings(tmp_path):
@@ -128,7 +130,7 @@ def test_no_default_bound_makes_a_run_or_a_hang(tmp_path):
             }
           }
         }"""
-    assert "random runs reaches" in none_is_good(tmp_path, text, "--cover", "held up")
+    assert 'reaches the cover "held up"' in none_is_good(tmp_path, text, "--cover", "held up")
     (tmp_path / "a.ring").write_text("""fabric { } host a { } host b { } qp q: a <-> b;
         process p on a { for (n in 1..6) { send(q, n); poll(q); cover("sent"); } }""")
     run("witness", tmp_path / "a.ring", "--cover", "sent", status=0)
