@@ -7,10 +7,9 @@
 // "No run" rests on the reductions that preserve Preserved::kMoves, less dead values, which would blank what
 // is logged. Each run has a path on which each thread makes the same moves with the same outcomes, and
 // perhaps some more. Those are eager or following steps, which the thread would take next in any run. So if
-// one is not the log's next event, no run has that event there. None is an `abort`, or
-// an event of a thread that a crash starts anew: see merge/plan.cc. If one is a violation, the path ends
-// early, and "no run" does not stand. Nothing is asked of the order of different threads' events, which
-// reductions change.
+// one is not the log's next event, no run has that event there. None is an `abort`, or an event of a thread
+// that a crash starts anew: see merge/plan.cc. If one is a violation, the path ends early, and "no run" does
+// not stand. Nothing is asked of the order of different threads' events, which reductions change.
 #include "conform/search.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>

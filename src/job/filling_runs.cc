@@ -31,7 +31,7 @@ constexpr uint32_t kStepsBetweenLooks = 7;
 // much work is too long for any search, and counts as full.
 constexpr uint64_t kMostWork = 2'000'000'000;
 constexpr size_t kLongQueue = 32;
-constexpr int64_t kLongLength = 100'000;
+constexpr int64_t kLengthOfRuns = 100'000;
 
 bool may_end_old_values(const State& state, Step step) {
   return step.kind == StepKind::kThread && !state.threads[step.actor].old_values.empty();
@@ -158,7 +158,7 @@ bool is_within_limits(const Program& written, const Bounds& room) {
 
 bool is_endless(const Program& written, const std::string& name) {
   if (has_any_length(written)) {
-    const std::optional<Program> fixed = program_at_length(written, kLongLength);
+    const std::optional<Program> fixed = program_at_length(written, kLengthOfRuns);
     return !fixed || is_endless(*fixed, name);
   }
   const auto fills_with = [&](const Bounds& room) {

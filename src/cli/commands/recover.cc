@@ -131,10 +131,8 @@ bool is_seen_to_serve(ClientOptions options, const std::filesystem::path& dir) {
 Action define_restore(CLI::App& app) {
   app.footer(
       "It has no effect if the cluster serves, or if another disk holds more. It asks the cluster that DIR "
-      "last "
-      "ran in, or that of --cluster. Otherwise it voids all tokens, even if the disks are sound. Jobs that "
-      "this "
-      "disk lacks are lost.");
+      "last ran in, or that of --cluster. Otherwise it voids all tokens, even if the disks are sound. Jobs "
+      "that this disk lacks are lost.");
   auto options = std::make_shared<ClientOptions>();
   const auto dir = add_folder_option(app);
   add_client_options(app, *options);
