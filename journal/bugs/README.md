@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| [of 0.7.0](#of-070) | 117 | 102 | 15 (9) | 0 | 0 |
+| [of 0.7.0](#of-070) | 121 | 104 | 17 (8) | 0 | 0 |
 | of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
 | earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
@@ -29,7 +29,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
 | It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
-| None has been written yet. | [the pages](070-new-untrue-pages.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md), [atomics](070-new-default-atomics-lack-a-run.md), [early notices](070-new-early-notice-is-never-late.md), [a starved poster](070-new-dead-reset-makes-a-poster-starve.md) |
+| None has been written yet. | [the pages](070-new-untrue-pages.md), [SIGTERM of all](070-new-sigterm-of-all-saves-nothing.md), [a young estimate](070-new-young-proof-has-its-count-as-estimate.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md), [atomics](070-new-default-atomics-lack-a-run.md), [early notices](070-new-early-notice-is-never-late.md), [a starved poster](070-new-dead-reset-makes-a-poster-starve.md) |
 | What is left has no right answer that a test could expect. | [62](050-62-reboot-in-the-walk-back.md), [clones](050-new-renamed-host.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md), [a backup without its mark](070-73-backup-without-its-mark.md), [a `restore` that cannot ask](070-71-restore-is-dropped-or-strikes-later.md) |
 
@@ -138,8 +138,10 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [K40](070-k40-long-gap-keeps-the-cluster-shut.md) | A restore after heavy damage left the cluster shut | fixed |
 | [new](070-new-any-drops-bound-hides-a-violation.md) | A proof for every length lacked "A bound hides a violation" | fixed |
 | [new](070-new-audit-at-line-zero.md) | A long proof stood still when its leaver's successor died | fixed |
-| [new](070-new-copies-near-the-wrap.md) | The new copies accused sound rings, and missed some counters | partly fixed; the rest: open |
+| [new](070-new-copies-near-the-wrap.md) | The new copies accused sound rings, and missed some counters | fixed |
+| [new](070-new-copies-that-never-met-the-wrap.md) | A job or a copy that never met the wrap spoke for it | fixed |
 | [new](070-new-counters-that-are-not-tried.md) | Some counters are not tried at their wrap | fixed |
+| [new](070-new-counters-that-no-copy-wraps.md) | Some counters still meet no wrap in any copy | open |
 | [new](070-new-dead-reset-makes-a-poster-starve.md) | A `reset` that never runs makes a poster starve | open |
 | [new](070-new-dead-write-sizes-a-queue.md) | A write that never runs sizes the placement queue | open |
 | [new](070-new-default-atomics-lack-a-run.md) | The default `atomics = any` lacks a run of `atomics = ordered` | open |
@@ -153,9 +155,11 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [new](070-new-prover-lacks-fabric-8.md) | The prover lacked two kinds of run that fabric 8 adds | fixed |
 | [new](070-new-restore-drops-jobs-of-a-sound-disk.md) | A restore threw away the jobs of a sound disk | partly fixed; the rest: open |
 | [new](070-new-rolling-upgrade-from-0.4.0.md) | Coordinators of 0.4.0 and 0.5.0 could no longer be upgraded in turn | fixed |
+| [new](070-new-sigterm-of-all-saves-nothing.md) | If all workers get SIGTERM, they save nothing | open |
 | [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | partly fixed; the rest: open |
 | [new](070-new-takeover-before-any-range.md) | A new leader dealt a range that its predecessor had | fixed |
 | [new](070-new-untrue-pages.md) | Untrue things on the pages | partly fixed; the rest: open |
+| [new](070-new-young-proof-has-its-count-as-estimate.md) | A young proof's estimate is the count that it already has | open |
 
 The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are these:
 
