@@ -10,4 +10,4 @@ State: open
 
 **Fix.** Not tried. Either such a post always has its store beside a fair goal, or that store holds nobody up in a fair run.
 
-**Test.** None yet.
+**Test.** In `tests/known_issues`, where it is expected to fail.

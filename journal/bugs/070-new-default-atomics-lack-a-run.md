@@ -10,4 +10,4 @@ State: open
 
 **Fix.** Not tried. It should hold up only the reads that came after the atomic.
 
-**Test.** None yet.
+**Test.** In `tests/known_issues`, where it is expected to fail.

@@ -10,4 +10,4 @@ State: open
 
 **Fix.** Not tried. An accept should have both choices.
 
-**Test.** None yet.
+**Test.** In `tests/known_issues`, where it is expected to fail.

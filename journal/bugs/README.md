@@ -29,7 +29,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | Only a clock or the timing of faults shows it. | [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
 | It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
-| None has been written yet. | [the pages](070-new-untrue-pages.md), [SIGTERM of all](070-new-sigterm-of-all-saves-nothing.md), [a young estimate](070-new-young-proof-has-its-count-as-estimate.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md), [atomics](070-new-default-atomics-lack-a-run.md), [early notices](070-new-early-notice-is-never-late.md), [a starved poster](070-new-dead-reset-makes-a-poster-starve.md) |
+| None has been written yet. | [the pages](070-new-untrue-pages.md), [SIGTERM of all](070-new-sigterm-of-all-saves-nothing.md), [a young estimate](070-new-young-proof-has-its-count-as-estimate.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md) |
 | What is left has no right answer that a test could expect. | [62](050-62-reboot-in-the-walk-back.md), [clones](050-new-renamed-host.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md), [a backup without its mark](070-73-backup-without-its-mark.md), [a `restore` that cannot ask](070-71-restore-is-dropped-or-strikes-later.md) |
 
