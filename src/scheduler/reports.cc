@@ -61,11 +61,11 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
-  // Until it has caught up with the search before, that one is the better guide.
   // As during a hand-over, and under a new leader.
   const bool has_no_forecast =
       status.by == SearchBy::kCells && (status.ahead_s == 0 || status.phase == MemberPhase::kForming);
   if (has_no_forecast) job.progress.level = std::max(status.level, before.level);
+  // Until it has caught up with the search before, that one is the better guide.
   const bool is_blind = status.is_unordered()
                             ? status.width == 0 || has_no_forecast
                             : status.level_work_s == 0 || status.states < job.earlier_states;

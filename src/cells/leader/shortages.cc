@@ -3,11 +3,9 @@
 //   1. If the others have room and their copies, they take it for lost. Only its share is searched again.
 //   2. If it is far smaller than they are, the lap begins again without cells for it.
 //   3. The lap begins again with the narrowest bands.
-//   4. It asks for more members. With none to be had, the lap begins again without the spare copies of its
-//   base.
+//   4. It asks for more members. With none to be had, the lap begins again with no spare copies of its base.
 //   5. The search goes on by levels. They keep nothing of what has been done. But their shares are even, so
-//   they
-//      can fit where one member's cells do not, however many others there are.
+//      they can fit where one member's cells do not, however many others there are.
 //
 // Each lap gets all those tries, since the group has then shown that it can get on.
 #include <fmt/format.h>

@@ -133,8 +133,7 @@ class MappedCode final : public NativeModule {
     munmap(bytes_, size_);
     throw std::runtime_error(
         "this process may not make memory executable, as under MemoryDenyWriteExecute or SELinux, so it "
-        "cannot "
-        "run the code that it compiles");
+        "cannot run the code that it compiles");
   }
   ~MappedCode() override { munmap(bytes_, size_); }
 

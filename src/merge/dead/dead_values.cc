@@ -80,9 +80,8 @@
 //   empty, or else it is abandoned.
 // - That it has yet to stop: dead at an end that is in error for good, and has nothing to lose or to accept.
 // - A stop: left out while each end of the adapter is in error, has accepted nothing that is left to lose,
-// and
-//   would empty no pool or doorbell. It would only keep those ends from serving, and on a failed path no run
-//   needs them to.
+//   and would empty no pool or doorbell. It would only keep those ends from serving, and on a failed path no
+//   run needs them to.
 // - That a path has failed: dead once no end on it that is not `reliable` has anything under way, may post or
 //   can be reset.
 //
