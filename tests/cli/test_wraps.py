@@ -232,7 +232,8 @@ def test_no_artefact_of_a_copy_accuses_a_sound_ring(tmp_path, changes, slot, slo
     BY_REMAINDER | {"wrap": "0xFFFF"},
 ])
 def test_no_sentinel_sign_or_start_lets_a_wrap_pass(tmp_path, changes):
-    run("check", ring(tmp_path, **changes), status=3)
+    [result] = run_json("check", ring(tmp_path, **changes), status=3)
+    assert "counters to wrap" in result["reason"]
 
 
 @pytest.mark.parametrize("changes", [
@@ -242,7 +243,8 @@ def test_no_sentinel_sign_or_start_lets_a_wrap_pass(tmp_path, changes):
 ])
 def test_many_slots_do_not_make_a_short_job_pass_for_one_that_wraps(tmp_path, changes):
     file = ring(tmp_path, wrap="65536", **changes)
-    run("check", file, "-DSLOTS=256", "-DMESSAGES=256", status=3)
+    [result] = run_json("check", file, "-DSLOTS=256", "-DMESSAGES=256", status=3)
+    assert "where they fail" in result["reason"]
 
 
 def test_a_level_or_a_number_may_have_a_bound_though_the_length_is_fixed(tmp_path):
