@@ -10,4 +10,4 @@ State: open
 
 **Fix.** Not tried. Large jobs should be set aside first, which saves a checkpoint.
 
-**Test.** None yet.
+**Test.** `KnownIssue.TheLastWorkersSaveAProofBeforeTheyEnd`, which is expected to fail.

@@ -1,13 +1,9 @@
-# A young proof's estimate is the count that it already has
+# A young proof's estimate was the count that it already had
 
-State: open
+State: fixed
 
-**Found by** a tester of cells (a model). It is new with [the estimates of cells](070-58-proof-has-no-estimate.md).
-
-**How it showed.** For its first 15 s, a proof of 1e8 states expected no more than it had, and said that under 0.1 s was left.
-
-**Cause.** The forecast rests on the tiny first values, and is lifted to the count where it should be dropped.
-
-**Fix.** Not tried. A forecast that the count has passed should give no estimate.
-
-**Test.** None yet.
+- **Found by** a tester of cells (a model). It came with [the estimates of cells](070-58-proof-has-no-estimate.md). For its first 15 s, a proof of 1e8 states expected no more than it had, and said that under 0.1 s was left.
+- **Cause.** A ring that still fills is told by its latest values being wider than the mean. But the line's first move measures all values so far, so the two were equal. And a forecast that the count had passed was lifted to the count.
+- **Fix.** Neither gives an estimate, so the one from smaller sizes shows.
+- **Cost.** A steady proof has its range one audit later.
+- **Test.** `CellForecast.AYoungProofDoesNotTakeItsCountForItsSize`.

@@ -208,6 +208,23 @@ TEST_P(CellLaps, ASteadyProofSaysHowManyStatesItExpectsAndThatItIsLong) {
   EXPECT_TRUE(group.leader().status().is_long);
 }
 
+// Its first values have a few states each, and the middle ones thousands.
+TEST(CellForecast, AYoungProofDoesNotTakeItsCountForItsSize) {
+  const LanesOptions lanes{.lanes = 5, .length = 8, .progress_lanes = 5, .back_edges = true};
+  constexpr uint64_t kStates = 32'768;
+  for (const uint64_t slice_states : {8, 64, 256}) {
+    MemberConfig config = cells_config(lanes);
+    config.tuning.slice_states = slice_states;
+    TestGroup group(lanes_model(lanes), config);
+    begin_with(group, 3);
+    group.run_until([&] {
+      const MemberStatus status = group.leader().status();
+      EXPECT_GT(status.expected_states.value_or(StateRange{0, kStates}).most, kStates / 2) << status.states;
+      return HasFailure();
+    });
+  }
+}
+
 TEST_P(CellLaps, LeaversStayUntilTheBaseHasMoved) {
   begin(3);
   run_to_states(group, 15'000);

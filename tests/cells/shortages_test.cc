@@ -1,6 +1,7 @@
 // Running out of room costs a proof as little of its work as it can.
 #include <numeric>
 
+#include "cells/owner/holdings.h"
 #include "cells/owner/store.h"
 #include "cells/storms.h"
 #include "cells/tree/survey.h"
@@ -169,6 +170,43 @@ TEST(CellSurvey, ItLooksAtOnlySoManySuccessors) {
   cells::Survey survey(*setup.model, steps, {}, 0, false, 1'000, 1 << 20, {});
   // A round of the narrow beam expands 13 states.
   while (survey.step()) ASSERT_LT(steps.expanded / 13 * Fans::kWays, 2'000'000);
+}
+
+struct DeafNetwork final : MemberNetwork {
+  void send(MemberId /*to*/, Message /*message*/) override {}
+};
+
+// The states wait on disk, and their copy is far larger than the memory that is left.
+TEST(CellFullDisk, AGiftGoesWithoutASpareCopyThatHasNoRoom) {
+  constexpr uint64_t kStates = 400'000;
+  MemoryScratch scratch;
+  MemoryDisk disk;
+  DeafNetwork network;
+  search::MemberSetup setup{std::make_shared<Fans>(), calm_config()};
+  setup.config.self = 1;
+  setup.environment.disk = &disk;
+  search::Steps steps(setup);
+  search::Links links({1, 0}, {7, 1}, network, {});
+  cells::Books books;
+  cells::Store store({.scratch = &scratch}, 1);
+  cells::Post post(setup, links, books, store);
+  cells::Holdings holdings(setup, steps, books, store, post);
+  holdings.begin({});
+  const cells::Move all{{}, 1, 1};
+  holdings.apply({&all, 1});
+  std::vector<uint64_t> states(kStates);
+  for (uint64_t index = 0; index < kStates; ++index) states[index] = index * 0x9e3779b97f4a7c15;
+  holdings.file(states);
+  cells::Cell& cell = *holdings.live_cells().at(0);
+  cell.found.spill(UINT64_MAX, 0);
+
+  store.is_disk_full = true;
+  store.arena.set_budget(4 * kStates);
+  cells::Peer& to = post.peer(2);
+  holdings.give(cell.number, to);
+  EXPECT_EQ(to.account.out.cells.total().count, kStates);
+  EXPECT_FALSE(post.keeps());
+  EXPECT_EQ(to.kept.size(), 0);
 }
 
 }  // namespace

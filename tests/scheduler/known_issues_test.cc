@@ -23,6 +23,19 @@ TEST(KnownIssue, AJobWaitsForASpotMachineThatIsAwayForAnHour) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.searches[job].result, "safe"), "does not fit");
 }
 
+// 070-new-sigterm-of-all-saves-nothing.md
+TEST(KnownIssue, TheLastWorkersSaveAProofBeforeTheyEnd) {
+  ModelFleet fleet(4);
+  fleet.logs_every_level = false;
+  const JobId job = fleet.submit({.states = 2e10, .messages = 20, .by_cells = true, .bytes_per_state = 1});
+  const ModelFleet::Search& search = fleet.searches[job];
+  ASSERT_TRUE(fleet.run_until([&] { return search.states > search.saved + 2e8; }, 60));
+  const double states = search.states;
+  for (size_t node = 0; node < 4; ++node) fleet.give_notice(node);
+  fleet.run_for(25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(search.saved, states), "saved");
+}
+
 class KnownIssueOfAJob : public Scripted {};
 
 // The same entry.

@@ -180,6 +180,7 @@ void Leader::move_line(uint32_t line, uint64_t states) {
                       static_cast<double>(totals_.expanded + 1);
     if (ranges_) ranges_->learn(hints_);
     below_line_ = states;
+    is_width_the_mean_ = lap_->bands.start_of(line_) == 0;
   }
   if (line > line_) fruitless_dismissals_ = 0;
   line_ = std::max(line_, line);

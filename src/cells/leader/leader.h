@@ -308,7 +308,8 @@ class Leader {
   uint32_t line_ = 0;          // So many bands have passed an audit.
   uint32_t audited_line_ = 0;  // Of the audit in hand, or 0.
   bool audit_ends_lap_ = false;
-  uint64_t below_line_ = 0;  // States of this lap.
+  uint64_t below_line_ = 0;         // States of this lap.
+  bool is_width_the_mean_ = false;  // The states of a value were last measured over all values so far.
   uint32_t horizon_ = kMostBands;
   uint32_t due_bands_ = kMostBands;
   uint64_t audited_us_ = 0;

@@ -161,11 +161,12 @@ std::optional<StateRange> Leader::expected_states() const {
   const auto below = static_cast<double>(lap_->base.below.count + below_line_);
   const double mean = below / static_cast<double>(line);
   const double width = hints_.value_states;
-  if (width == 0 || width > kMostWidthOverMean * mean) return std::nullopt;
+  if (width == 0 || is_width_the_mean_ || width > kMostWidthOverMean * mean) return std::nullopt;
   const auto left = static_cast<double>(last + 1 - line);
   const double share_left = left / static_cast<double>(last + 1);
   const auto found = static_cast<double>(states());
-  const double most = std::max(found, below + kForecastMargin * left * std::max(width, 2 * width - mean));
+  const double most = below + kForecastMargin * left * std::max(width, 2 * width - mean);
+  if (found > most) return std::nullopt;
   return search::rounded_range(std::max(found, below + left * width * share_left * share_left / 2), most);
 }
 

@@ -482,6 +482,7 @@ void Holdings::for_runs(Cell& cell, const std::function<void(std::string_view, b
 void Holdings::give(Node node, Peer& to) {
   settle();
   Gift gift{{tree_.path_to(node), to.id}};
+  uint64_t waiting = 0;
   for (const Node leaf : tree_.leaves_of(node)) {
     const Path path = tree_.path_to(leaf);
     gift.leaves.emplace_back(path.begin() + std::ssize(gift.move.path), path.end());
@@ -496,13 +497,21 @@ void Holdings::give(Node node, Peer& to) {
     gift.states += states;
     to.account.out.done.of_band[cell->band] += done;
     to.account.out.cells.of_band[cell->band] += states;
-    if (!post_.keeps()) continue;
-    to.vouched.take(cell->done);
-    to.kept.take(cell->found);
+    waiting += cell->found.tally().count;
+    if (post_.keeps()) to.vouched.take(cell->done);
   }
   tree_.apply(gift.move);
   places_.assign(tree_.size(), {});
   post_.send(to, Parcel::kGift, {}, search::encode(gift));
+  // The cells have been freed by now. If the copy still has no room, it goes with all the others.
+  try {
+    for (const std::string& run : gift.waiting) {
+      store_.keep_up();
+      if (post_.keeps() || to.is_lost) to.kept.add(run, std::exchange(waiting, 0));
+    }
+  } catch (const std::bad_alloc&) {
+    if (to.is_lost || !post_.stop_keeping()) throw;
+  }
 }
 
 void Holdings::receive(std::string_view states, Peer& from) {
