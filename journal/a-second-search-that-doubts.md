@@ -10,7 +10,7 @@ And its literal steps are too small to get far: a reviewer (a model) needed 61,0
 | part | work | shares with the first search |
 |---|---|---|
 | literal steps, breadth-first | 12,000,000 | the front end |
-| if those do not finish: merged steps without dead values or pulling, breadth-first | 12,000,000 | the choice of eager steps too |
+| if those do not finish: merged steps without dead values or pulling, breadth-first | 4,000,000 | the choice of eager steps too |
 | random runs of literal steps | 30,000,000 | the front end |
 
 It never has parts. If the job did without some late receives, all three are made twice, with half of the work each: as the job was, and with every receive late.
@@ -34,3 +34,5 @@ Processor seconds of a whole `check` on one thread, the least of three runs on a
 | `duplex-credits` | 0.65 | 0.82 | 0.5 to 0.6 |
 
 So a small `safe` takes up to 0.17 s more. The second search was already most of such a job.
+
+Those runs gave the merged steps 12,000,000 too. That raised a job's peak by 3 MiB, which the test of a long ring's memory caught on a slow machine, so they now get a third. The times were not measured again.

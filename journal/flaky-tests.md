@@ -117,3 +117,18 @@ About 20 tests therefore still need their job to last some seconds. Also left ar
 
 **The failures** came when I ran eleven clusters on those five cores, beside builds, with about 30 runnable threads on each. Three rounds passed the 300 s that `wait` may take. Their jobs had five recoveries and were still closing levels, at a tenth of their usual speed.
 Five rounds of the long proofs had an error in a fixture, presumably in its `check`, of which one was still running after four minutes. I stopped those before they said why. No core was idle that day, so the three rounds on idle cores were not run.
+
+## What the first whole run of 0.8.0 showed
+
+Nine tests of the stage `cluster` failed, at a load of over 100, and one under the sanitizers.
+
+| test | cause | change |
+|---|---|---|
+| Three of `test_gate.py` | A message still named the port from before ports were dealt out. | It takes the dealt one. |
+| Two of `test_first_release.py` | They named fabric 7. | 8. |
+| Two that run every litmus file | A bug: the try of a wrap made a counter with no stream `incomplete`. | Mended. |
+| The expectations of `arm-pollers-look-only-under-their-lock` | It held a job that had raised `stores` against small steps that had not. | Both get the raised `stores`, as they already did late receives. |
+| A long ring's memory | The second search had come to take 3 MiB more. A slow run also loads optimised code, which takes 4. | The second search takes less. The test is unchanged. |
+| One of `report_test`, with clang | Braces around one JSON value make an array only with g++. | It asks for an array. |
+
+`test_leaders_that_are_killed_as_they_begin_change_no_answer` had not failed, but a reader (a model) saw that it could take the old leader's last plan for the new one's. It now waits for a plan that is later than all of the victim's.

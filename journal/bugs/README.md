@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| [of 0.7.0](#of-070) | 122 | 105 | 17 (9) | 0 | 0 |
+| [of 0.7.0](#of-070) | 123 | 105 | 18 (10) | 0 | 0 |
 | of 0.5.0 or later | 247 | 196 | 36 (16) | 3 | 12 (10) |
 | earlier entries | 392 | 351 | 34 (24) | 2 (2) | 5 (5) |
 
@@ -26,7 +26,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [a repeated proof](070-proof-past-max-states-is-repeated.md), [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md), [sound entries that a restore gave up](070-new-restore-drops-jobs-of-a-sound-disk.md), [a timer behind a `poll`](070-new-post-is-never-passed.md) |
-| Only a clock or the timing of faults shows it. | [a lap's piece](070-53-end-of-a-lap-runs-out-of-room.md), [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
+| Only a clock or the timing of faults shows it. | [a dear try](070-new-try-of-a-wrap-holds-a-small-job.md), [a lap's piece](070-53-end-of-a-lap-runs-out-of-room.md), [a busy leader's pause](070-pause-of-a-busy-leader.md), [36](050-36-pairwise-invariant.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md), [z3's effort](070-45-prover-holds-a-tiny-job.md) |
 | It takes minutes or gigabytes to show. | [a lap's end](070-end-of-a-lap-stands-still.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | None has been written yet. | [the pages](070-new-untrue-pages.md), [a stray entry's job](070-new-stray-key-blocks-the-log.md) |
@@ -161,6 +161,7 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [new](070-new-takeover-before-any-range.md) | A new leader dealt a range that its predecessor had | fixed |
 | [new](070-new-untrue-pages.md) | Untrue things on the pages | partly fixed; the rest: open |
 | [new](070-new-young-proof-has-its-count-as-estimate.md) | A young proof's estimate was the count that it already had | fixed |
+| [new](070-new-try-of-a-wrap-holds-a-small-job.md) | The try of a wrap can hold a small job for minutes | partly fixed; the rest: open |
 
 The other K rows of 0.7.0 that are not fixed have an earlier entry below, or are these:
 

@@ -38,9 +38,10 @@ def test_expected_result(path, tmp_path):
         if verdict == "safe":
             assert fast["bounds"] == reference["bounds"]
             assert caveats_but_of_bounds(fast) == caveats_but_of_bounds(reference)
-            # The count of chosen steps is of the variant as written, which has no late receives.
-            if late := [f"-Dfabric.{name}=1" for name in pulled.get("raised", {}) if "late_receives" in name]:
-                [fast] = run_json(*command, *late, "--workers", 2, "--small-steps", "--exhaustive", status=0)
+            # The count of chosen steps is of the variant as written, with no late receive or larger buffer.
+            if more := [f"-Dfabric.{name}={value}" for name, value in pulled.get("raised", {}).items()
+                        if "late_receives" in name or name == "stores"]:
+                [fast] = run_json(*command, *more, "--workers", 2, "--small-steps", "--exhaustive", status=0)
             assert pulled["states"] <= fast["states"]
             continue
         for result in (reference, fast, pulled):

@@ -13,10 +13,14 @@ def said_of(cluster, job, pattern):
     return re.findall(rf"job {job} {pattern}", logs)
 
 
+def last_plan(cluster, job, worker="worker-*"):
+    """The line of the job's last epoch, which begins with its time, and the worker that planned that."""
+    return max((line, log.stem) for log in cluster.dir.glob(f"logs/{worker}.log")
+               for line in log.read_text().splitlines() if f"job {job} begins" in line)
+
+
 def leader_of(cluster, job):
-    """The worker that planned the job's last epoch. Lines of a log begin with their time."""
-    return max((line, log.stem) for log in cluster.dir.glob("logs/worker-*.log")
-               for line in log.read_text().splitlines() if f"job {job} begins" in line)[1]
+    return last_plan(cluster, job)[1]
 
 
 def await_new_group(cluster, job, losses):
@@ -83,8 +87,8 @@ def test_leaders_that_are_killed_as_they_begin_change_no_answer(cluster):
     """Each dies once it has sent its plan, which the next leader may not have had."""
     job, _ = start_job(cluster, 2)
     for _ in range(4):
-        plans = len(said_of(cluster, job, "begins"))
-        cluster.kill(leader_of(cluster, job))
+        cluster.kill(victim := leader_of(cluster, job))
+        of_victim = last_plan(cluster, job, victim)
         cluster.up("--workers", 3, "--worker-memory", "1G")
-        eventually(lambda: len(said_of(cluster, job, "begins")) > plans)
+        eventually(lambda: last_plan(cluster, job) > of_victim)
     assert finish(cluster, job)["recoveries"] >= 4

@@ -51,7 +51,7 @@ def test_each_trace_replays_to_the_same_violation(traces, tmp_path):
 def test_a_replay_says_which_rules_it_follows(traces):
     trace = next(trace for trace in traces if "old-rules" in trace.name)
     assert OLDER_FABRIC in replay(trace)
-    assert "is tried on version 7" in replay(trace, "-DRULE=9")
+    assert "is tried on version 8" in replay(trace, "-DRULE=9")
 
 
 @pytest.fixture(scope="module")
@@ -80,7 +80,7 @@ def test_a_result_is_shown_with_its_fabric(cluster, key, status):
 def test_unfinished_jobs_are_searched_on_the_newest_fabric(cluster):
     ids = [cluster.ids[key] for key in ("running", "queued", "no goal")]
     running, queued, no_goal = cluster.jobs("wait", *ids)
-    assert {job["fabric_version"] for job in (running, queued, no_goal)} == {7}
+    assert {job["fabric_version"] for job in (running, queued, no_goal)} == {8}
     assert (running["verdict"], running["parts"], running["states"]) == ("safe", 4, 4 * 80)
     assert queued["verdict"] == cluster.jobs("check", cluster.dir / "silent-sends.ring")[0]["verdict"]
     assert no_goal["verdict"] == "incomplete" and "progress;" in no_goal["reason"]

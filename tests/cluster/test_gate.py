@@ -215,7 +215,7 @@ def test_the_backup_of_a_clean_stop_proves_nothing(cluster, tmp_path, swap):
     else:
         cluster.start_coordinator(1)
     time.sleep(1.5)
-    refusal(cluster, 2, "coordinator 1 (127.0.0.1:26103) waits at the start gate")
+    refusal(cluster, 2, f"coordinator 1 (127.0.0.1:{PORT + 3}) waits at the start gate")
     assert cluster.etcd_pids(1) == []
     cluster.up()
     assert_everyone_has(cluster, job)

@@ -76,7 +76,7 @@ TEST(Night, ASafeVouchesForNoWeakeningOfAnotherFabric) {
   using testing::HasSubstr;
   const auto with_weakening = [](uint32_t own, uint32_t weakened) {
     nlohmann::json job = on_fabric(safe_job(1, "a"), own);
-    job["weakenings"] = {weakening_json("fabric.loss", "2", "2")};
+    job["weakenings"] = nlohmann::json::array({weakening_json("fabric.loss", "2", "2")});
     add_outcome(job["weakenings"][0], on_fabric(safe_job(2, "a"), weakened));
     return job;
   };

@@ -10,7 +10,10 @@ constexpr uint64_t kGrowthOfACopy = 50;  // It has more messages than the job.
 
 }  // namespace
 
-bool needs_near_wrap(const Stage& stage) { return stage.facts.wrap.is_owed && !stage.options.chosen; }
+// The try heeds no limit on depth, so a job that states one has it only once it is `safe`.
+bool needs_near_wrap(const Stage& stage) {
+  return stage.facts.wrap.is_owed && !stage.options.chosen && !stage.options.limits.max_depth;
+}
 
 void try_near_wrap(Turn& turn) {
   turn.next.wrap = {.tried = turn.errands.try_wraps(turn.stage.submitted->variant, kStatesOfFirstTry, false)};

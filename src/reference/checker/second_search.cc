@@ -13,6 +13,7 @@ namespace {
 
 // A unit of work is a byte of a state that a step copies. So the breadth-first work also bounds the memory.
 constexpr uint64_t kBreadthFirstWork = 12'000'000;
+constexpr uint64_t kMergedWork = 4'000'000;
 constexpr uint64_t kRandomRunsWork = 30'000'000;
 constexpr uint64_t kWorkOfStep = 200;
 constexpr uint64_t kWorkOfStatement = 10;
@@ -144,12 +145,11 @@ ReferenceResult first_levels(const Program& program, std::unique_ptr<Semantics> 
 }  // namespace
 
 std::optional<Trace> search_literally(const Program& program, uint32_t shares) {
-  const uint64_t work = kBreadthFirstWork / shares;
-  ReferenceResult found = first_levels(program, literal_semantics(program), work);
+  ReferenceResult found = first_levels(program, literal_semantics(program), kBreadthFirstWork / shares);
   if (found.traces.empty() && (found.verdict == ReferenceResult::kSafe || found.states == 0)) return {};
   if (found.traces.empty())
-    found =
-        first_levels(program, merged_semantics(program, kSmallSteps.without(Reduction::kDeadValues)), work);
+    found = first_levels(program, merged_semantics(program, kSmallSteps.without(Reduction::kDeadValues)),
+                         kMergedWork / shares);
   return found.traces.empty() ? trace_of_random_runs(program, kRandomRunsWork / shares) : found.traces[0];
 }
 
