@@ -32,3 +32,7 @@ They were made together. The same job then ended in 132 s with no step back, in 
 Ending laps early with no disk at all. The piece then stays in memory, uncompressed. A simulated proof that had fitted into 4.8 MB went by levels.
 
 In simulations with one or two MB a member, four members needed 1.5 to 2.1 times the room of one. Most of that is the open blocks of their cells.
+
+## On 128 tight workers
+
+The question for 128 machines: does [the proof that never ended](laps.md#on-128-workers-what-failed), on workers of 700M with 700M of disk, now end with no fresh start? Its shortages came from the lag and the uneven pieces of a large group, which no local test has shown.

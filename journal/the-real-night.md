@@ -494,3 +494,7 @@ None of the 721 answers was wrong, and all 302 traces replayed. Each count and d
 - **Moving, exchanging, saving and the host take 12%**, in every large proof alike.
 - **Small jobs** wait about 0.3 s. The slowest take 1.5 to 2.5 s of one core with no cluster at all: in their openings, and in the reference checker's confirmation of a hang.
 - **The search in order at `max_states`** keeps a verdict from depending on timing. [Four ways around it](paying-once.md#the-second-search-at-max_states-once-more) each fail. The repeat in no order has no such reason.
+
+## The eighth with default options
+
+The questions for 128 machines: with induction off, fabric 8 and the fixes of 0.8.0, does the eighth end, where does its time go, and what share of its states is searched twice? Does a second run give its counts? Its large jobs are days of one core, and only a fleet has groups that grow, shrink and share their room.
