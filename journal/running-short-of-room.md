@@ -36,3 +36,20 @@ In simulations with one or two MB a member, four members needed 1.5 to 2.1 times
 ## On 128 tight workers
 
 The question for 128 machines: does [the proof that never ended](laps.md#on-128-workers-what-failed), on workers of 700M with 700M of disk, now end with no fresh start? Its shortages came from the lag and the uneven pieces of a large group, which no local test has shown.
+
+**It never ran out of room, but had not ended when it was stopped.** This is one run of 66b7db8d, on 16 virtual machines of 8 cores, with no fault.
+
+The question had the size wrong. `shared-inbox` with 12 slots and 18 messages has **9.74e9 states** by `bench/real-night/counts.json`, and 2.6e9 was an early estimate. The stop at 420 s was set for the estimate.
+
+| | |
+|---|---|
+| Time | **Stopped at 422 s**, with 8.99e9 states, or 92% of the recorded count: 6.0 µs each. The earlier runs had failed at 1.3e9 and 1.9e9. |
+| The limit | 13 s |
+| Fresh starts | **None for room**, no recovery, and no sample in which its count fell. There were three in its first 6 s as the group grew, which cost 6.5e6 states. |
+| Workers finished | None, so the tail was not reached. |
+| By activity | searching 54%, waiting 16%, saving 10%, moving 7.9%, exchanging 5.3%, host 4.6%, idle 1.6% |
+| The kernel | user 70%, idle 14%, system 10%, taken by the host 5.1%, waiting for the disk 0.3% |
+
+At its last rate the rest would have taken 30 s more, but its own forecast was 3.5 minutes. With no verdict or digest, nothing confirms its count, and that it ends is still not shown.
+
+**The ends of laps cost a sixth of the time.** Five of them held the count still for about 26, 10, 11, 12 and 10 s. For most of the first, the leader saw no member busy and none that owed it an answer. The logs do not say what it waited for.

@@ -498,3 +498,40 @@ None of the 721 answers was wrong, and all 302 traces replayed. Each count and d
 ## The eighth with default options
 
 The questions for 128 machines: with induction off, fabric 8 and the fixes of 0.8.0, does the eighth end, where does its time go, and what share of its states is searched twice? Does a second run give its counts? Its large jobs are days of one core, and only a fleet has groups that grow, shrink and share their room.
+
+This is one run of 66b7db8d, with no fault, on 16 virtual machines of 8 cores, whose traffic goes through tunnels on their own cores. A worker had 3,400 MiB of memory and 3 GiB of disk. **It does not end.**
+
+| | |
+|---|---|
+| Time | **Stopped at 481 s**, with 2 of 38 jobs left, and 4.78e9 states: **12.9 µs** each. The other 36 had ended at 231 s. |
+| The limit | 7.1 s for those states, at 0.19 µs each |
+| Jobs ended | half at 4 s, and 90% at 200 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 480: half within 0.74 s, and 99% within 3.1 s |
+| By activity | searching 75%, waiting 5.8%, host 5.7%, moving 3.9%, idle 3.1%, saving 3.0%, forming 1.5%, exchanging 1.0% |
+| By search | proofs 92%, shorter traces 6.8%, openings 0.5%, random runs 0.3% |
+| The kernel | user 75%, system 12%, idle 9.6%, taken by the host 3.8%, waiting for the disk 0.1% |
+| Searched twice | about 2.8e7 states: **0.6%**, against a target of 1% |
+
+| the last | share | states | workers at most | µs a state | why |
+|---|---|---|---|---|---|
+| `faa-revoke`, 28 slots, **stopped** | 57% | 9.3e8 | 107 | 36 | More work. It had ended with 2.9e8 states before [fabric 8](fabric-8.md), and its forecast is now `max_states`, or 47 minutes more at least. Its proof went by levels, and I did not find out why. Random runs took its first 78 s. |
+| `replica-chain`, 26 slots, **stopped** | 11% | 2.6e7 | 18 | 250 | Dear states, as before: 97% of it was searching. Its forecast was 3 h 40 min more. |
+| `duplex-credits` with a bug, depth 256, at 231 s | 5.5% | 1.1e7 | 18 | 291 | Waiting for others. Eleven of its 15 members were told to leave at 81 s, and were held until 230 s. Moving was 42% of it. |
+
+**What was searched twice.** I added the fresh starts in the logs, the recoveries, and each fall of a job's count. The counts are sampled every 2 s, so the sum is a little low. No job ran out of room, was set aside or lost a member.
+
+- `gpu-inbox` began again with `fabric.stores=8` after 2.3e7 states.
+- The one recovery searched the 4.1e6 states of `faa-revoke` with `BUG=3` again, as its trace needed a level that was not kept.
+- Seven fresh starts of young groups that had grown cost 1.0e6 in all, and first tries at a shorter trace 4e5.
+
+**The answers.** The same machines then ran the 36 jobs again, without the two, and with 143 small jobs. That took 144 s, or 4.8 µs a state. The judge found none of the first run's 518 answers wrong.
+
+| answers | confirmed by |
+|---|---|
+| 36 jobs and 480 small ones | The expected verdict, and the second run's count, digest and trace. All 226 traces replayed. |
+| The seven of those with over 2e7 states | Also `counts.json`, from an earlier build, with their digests |
+| The two that were stopped | **Nothing.** They have no verdict and no final count. |
+
+The counts of up to 2e7 states rest on two runs of one build: a local search of them all was stopped after 200 s on crowded cores, with no result.
+`counts.json` is unchanged. It still lacks the 14 counts of `faa-revoke` that fabric 8 changed, and its 47 entries outside the eighth were not run.
