@@ -83,6 +83,8 @@ struct OldRules {
   bool lifted_goals_vanish = false;   // An `abort for` a goal that constants exempt is a plain `abort`.
   bool finish_awaits_clocks = false;  // `fair finish` takes a timer's clock for a process.
   bool exempt_runs_hang = false;      // A run puts off an `abort` even once its duty is exempt.
+  bool early_notices_are_prompt = false;  // Under `landing = ordered`, one is raised as it is accepted.
+  bool updates_hold_all_reads = false;    // Under `atomics = any`, even those before their atomic.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -110,6 +112,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.denials_ignore_order = old.sends_take_places = version <= 7;
   old.threads_own_their_goals = old.lifted_goals_vanish = version <= 7;
   old.finish_awaits_clocks = old.exempt_runs_hang = version <= 7;
+  old.early_notices_are_prompt = old.updates_hold_all_reads = version <= 7;
   return old;
 }
 

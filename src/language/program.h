@@ -358,7 +358,7 @@ struct BufferedCall {
   Code code = Code::kPoll;
   EndId end = 0;
   bool is_shared = false;  // That goes for other threads, and not just for the adapter.
-  // For those alone, and only until the store right before it has reached memory. It follows the adapter's.
+  // For those alone. It follows the adapter's.
   bool passes_stores = false;
 };
 
@@ -496,7 +496,6 @@ struct Points {
     Location where;
     bool is_sink = false;              // It is `mod 1`, and holds nothing.
     bool is_computed = false;          // It gets more than constants and copies of `mod` values.
-    bool feels_wrap = false;           // It is a wide counter, and its wrap can change what some thread does.
     std::vector<uint32_t> lowered_at;  // The points of the statements that may wrap it by hand.
   };
 
@@ -594,6 +593,11 @@ struct Program {
 
   const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
   uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
+  // Whether what follows a notice can pass it. An early one keeps no order with the placement queue.
+  bool notices_can_lag(EndId end) const {
+    const QueuePair& pair = queue_pair_of(end);
+    return !pair.ordered_landing || (pair.early_notice && !old.early_notices_are_prompt);
+  }
   bool lends(EndId end) const { return queue_pair_of(end).lends[end % 2]; }
   const Strays& strays(EndId end) const { return queue_pair_of(end).strays[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }

@@ -6,8 +6,9 @@
 namespace ringcheck {
 
 Likeness likeness_of_atomics(const Plan& plan, EndId end) {
+  // A read between two of them can be sampled amid the later one only.
   if (!plan.directions[end].defers_atomics || plan.directions[end].atomics_pass ||
-      plan.usage.resets_either_end(end)) {
+      plan.usage.ends[end].posts_any(is_sampled) || plan.usage.resets_either_end(end)) {
     return Likeness::kNoTwo;
   }
   const auto range = [&](ExprId expr) { return expr == kNone ? Type() : plan.program.exprs[expr].range; };

@@ -146,7 +146,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   const EndUsage& requester = plan.usage.ends[end];
   const EndUsage& responder = plan.usage.ends[peer_of(end)];
   const auto a_post = [&](const auto& test) { return std::ranges::any_of(requester.posts, test); };
-  const auto asked = [&](Guards EndUse::* how, Guards conditions) {
+  const auto asked = [&](Guards EndUse::*how, Guards conditions) {
     return !requester.threads(how, conditions & ~kOfArrivals).empty() ||
            !responder.threads(how, conditions & kOfArrivals).empty();
   };
@@ -194,7 +194,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   const bool notice_is_passed = early_notices ||
                                 !std::ranges::all_of(requester.posts, is_send, &Post::verb) ||
                                 queue_pair.unplaced < plan.program.notice_places(peer_of(end));
-  direction.late_notices = !queue_pair.ordered_landing && !queue_pair.has_pieces() &&
+  direction.late_notices = plan.program.notices_can_lag(end) && !queue_pair.has_pieces() &&
                            requester.posts_notices() &&
                            ((notice_is_timed && notice_is_passed) || requester.posts_revocations());
   direction.eager_notices =

@@ -2,7 +2,7 @@
 // nor that the key which it revokes has changed.
 // expect: violation assertion
 // expect with REVOKE=1: violation assertion
-// expect with ORDERED=1: safe
+// expect with ORDERED=1: violation assertion
 // expect with ORDERED=1 REVOKE=1: safe
 param REVOKE = 0;
 param ORDERED = 0;

@@ -62,7 +62,9 @@ void DirectionCode::execute(Value index) {
   const Cell passed = code_.cell(0);
   code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
     code_.when(due_is(request, Due::kFlush) || due_is(request, Due::kSample), [&] {
-      state_.requests.set(code_, request, Part::kAhead, with_update(due(request, Part::kAhead), !parted));
+      const Value is_later = codegen_.program.old.updates_hold_all_reads ? 1 : passed.get() > live;
+      state_.requests.set(code_, request, Part::kAhead,
+                          with_update(due(request, Part::kAhead), !parted && is_later));
     });
     const Value returns = due_is(request, Due::kExecute);
     const Value waits = returns || due_is(request, Due::kExecuteOnly);

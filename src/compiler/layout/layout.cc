@@ -288,7 +288,9 @@ void lay_out_notices_and_settles(const Plan& plan, EndId end, uint32_t notices, 
   place_counter(layout.delayed, delayed, packer, component);
   layout.revocations.range(Part::kRegion) = layout.items.range(Part::kRegion);
   layout.revocations.range(Part::kAhead) = Range(0, delayed);
-  layout.revocations.lay_out(plan.usage.ends[end].posts_revocations() ? delayed : 0, packer, component);
+  const bool revokes_late =
+      plan.usage.ends[end].posts_revocations() && !plan.program.queue_pair_of(end).ordered_landing;
+  layout.revocations.lay_out(revokes_late ? delayed : 0, packer, component);
   for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
     place_counter(layout.settles[thread], placeable, packer, component);
     place_counter(layout.settle_atomics[thread], layout.unexecuted.capacity(), packer, component);

@@ -114,6 +114,21 @@ Formula Replies::has_no_update(EndId end) const {
   return has_none;
 }
 
+// The atomics that have been polled come before every read that still waits.
+Formula Replies::has_no_polled_update(EndId end) const {
+  const Point& polled = logs_[end].polled;
+  Formula has_none = true;
+  if (polled.empty()) return has_none;
+  for (const uint32_t site : logs_[end].sites) {
+    if (bags_.contains(site)) has_none = has_none && have_run(site, polled);
+    if (const auto single = singles_.find(site); single != singles_.end()) {
+      has_none = has_none && (equal(single->second.is_updating, 0) ||
+                              polled.at(logs_.entries(site).count) < single->second.number);
+    }
+  }
+  return has_none;
+}
+
 Formula Replies::have_all_run(EndId end) const {
   const Point& placed = logs_[end].placed;
   Formula have = true;
@@ -214,15 +229,15 @@ Command Replies::add(uint32_t number) const {
 }
 
 // "All that was ahead of the read in the placement queue must be gone, and the responder must not be in
-// error." An update is ahead of every read that waits. But under `atomics = ordered` it is behind those that
-// were accepted before it, and `placed` has waited for any other.
+// error." An update is ahead of the reads behind its atomic, but here only once that has been polled. Under
+// `atomics = ordered`, `placed` has waited for it.
 Command Replies::sample(uint32_t number) const {
   const Site& site = sites_.all()[number];
   const Single& single = singles_.at(number);
   Command command;
   command.assume(equal(single.phase, kDue) &&
                  logs_[site.log].placed.at(logs_.entries(number).count) >= single.number &&
-                 (program_.queue_pair_of(site.log).ordered_atomics || has_no_update(site.log)) &&
+                 (program_.queue_pair_of(site.log).ordered_atomics || has_no_polled_update(site.log)) &&
                  !errors_.in_error(peer_of(site.log)));
   const Term word = memory_.fetch(command, {site.words[0]});
   return command.set(single.result, word).set(single.phase, kHeld);

@@ -45,6 +45,7 @@ class Replies {
   Command drop_results(EndId end) const;
 
  private:
+  Formula has_no_polled_update(EndId end) const;
   enum Phase : uint8_t { kIdle, kDue, kHeld };
 
   struct Bag {

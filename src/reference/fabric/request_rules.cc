@@ -262,7 +262,7 @@ void accept(Move& move, EndId requester) {
   }
   if (packet.notice && early) {
     responder.notices.push_back(*packet.notice);
-    responder.delayed += move.program.queue_pair_of(requester).ordered_landing ? 0 : 1;
+    responder.delayed += move.program.notices_can_lag(requester) ? 1 : 0;
   } else if (packet.notice) {
     responder.placement.push_back({.kind = Pending::kNotice, .value = *packet.notice});
   }
@@ -371,7 +371,8 @@ void execute(Move& move, EndId requester, uint32_t index) {
     if (waits && is_atomic(request.verb) && passed++ == live) {
       request.data[0] = {Datum::kHeld, old};
     }
-    if (waits && is_sampled(request.verb)) count_update(request.ahead, !parted);
+    const bool is_later = passed > live || move.program.old.updates_hold_all_reads;
+    if (waits && is_sampled(request.verb)) count_update(request.ahead, !parted && is_later);
   }
   for (Unexecuted& atomic : sender.unexecuted) {
     count_update(atomic.ahead, !parted && !atomic.parted);
