@@ -1,6 +1,6 @@
 # The default `atomics = any` lacks a run of `atomics = ordered`
 
-State: open
+State: fixed
 
 **Found by** a tester of fabric 8 (a model). 0.7.0 has it too.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** Under `any` the update goes ahead of every read that waits, the earlier ones too.
 
-**Fix.** Not tried. It should hold up only the reads that came after the atomic.
+**Fix.** An update holds up only the reads and flushes behind its atomic. A pulled sample is tried before a waiting update is pulled.
+The prover lets an update hold up a read only once its atomic is polled, which has more runs than the fabric.
 
-**Test.** In `tests/known_issues`, where it is expected to fail.
+**Cost.** Adds with dead results are no longer alike on an end that also reads or flushes, since a read between two can fall only within the later.
+
+**Not done.** An atomic that has lost its request, such as a stray copy, has no known place among the reads. Its update still holds up all of them. We have no variant that shows it.
+
+**Tests.** `read-is-sampled-amid-an-ordered-atomic.ring` and `read-is-sampled-amid-the-later-of-two-adds.ring`.

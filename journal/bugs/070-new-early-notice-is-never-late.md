@@ -1,6 +1,6 @@
 # With `landing = ordered`, `notice = early` lacks runs of `notice = ordered`
 
-State: open
+State: fixed
 
 **Found by** a tester of fabric 8 (a model). 0.7.0 has it too.
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** Such a notice is raised as its request is accepted, so it always comes before the acknowledgement.
 
-**Fix.** Not tried. An accept should have both choices.
+**Fix.** An early notice is always delayed, whatever `landing` says. Under `landing = ordered`, its `send` still revokes as it is accepted.
 
-**Test.** In `tests/known_issues`, where it is expected to fail.
+**Cost.** A later request can now pass an early notice under `landing = ordered` too. To forbid only that, the placement queue would need a mark
+that later words wait behind, in both engines and the pulled steps. But a notice that skips that queue has no reason to keep its order with it.
+
+**Test.** `early-notice-can-be-late.ring`. Its line for `ORDERED=1` expected the false `safe`.

@@ -145,8 +145,8 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [new](070-new-counters-that-no-copy-wraps.md) | Some counters still meet no wrap in any copy | open |
 | [new](070-new-dead-reset-makes-a-poster-starve.md) | A `reset` that never runs makes a poster starve | open |
 | [new](070-new-dead-write-sizes-a-queue.md) | A write that never runs sizes the placement queue | open |
-| [new](070-new-default-atomics-lack-a-run.md) | The default `atomics = any` lacks a run of `atomics = ordered` | open |
-| [new](070-new-early-notice-is-never-late.md) | With `landing = ordered`, `notice = early` lacks runs of `notice = ordered` | open |
+| [new](070-new-default-atomics-lack-a-run.md) | The default `atomics = any` lacks a run of `atomics = ordered` | fixed |
+| [new](070-new-early-notice-is-never-late.md) | With `landing = ordered`, `notice = early` lacks runs of `notice = ordered` | fixed |
 | [new](070-new-hang-after-an-early-death-is-not-minimal.md) | A hang after an early death is called `minimal` a step too late | open |
 | [new](070-new-lap-of-ranges-lasts-minutes.md) | A lap of ranges lasted minutes | fixed |
 | [new](070-new-lease-outruns-a-doorbell.md) | An unused queue pair decided whether a lease's end could outrun a receive | fixed |
@@ -159,6 +159,7 @@ Numbered bugs were found by testers of that release, and those with a K were in 
 | [new](070-new-sigterm-of-all-saves-nothing.md) | If all workers get SIGTERM, they save nothing | open |
 | [new](070-new-stray-key-blocks-the-log.md) | One flipped bit in a restored backup stopped all writes later | partly fixed; the rest: open |
 | [new](070-new-takeover-before-any-range.md) | A new leader dealt a range that its predecessor had | fixed |
+| [new](070-new-timer-is-never-late-behind-a-poll.md) | A timer is never late behind a `poll` alone | open |
 | [new](070-new-untrue-pages.md) | Untrue things on the pages | partly fixed; the rest: open |
 | [new](070-new-young-proof-has-its-count-as-estimate.md) | A young proof's estimate was the count that it already had | fixed |
 | [new](070-new-try-of-a-wrap-holds-a-small-job.md) | The try of a wrap can hold a small job for minutes | partly fixed; the rest: open |
