@@ -146,7 +146,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   const EndUsage& requester = plan.usage.ends[end];
   const EndUsage& responder = plan.usage.ends[peer_of(end)];
   const auto a_post = [&](const auto& test) { return std::ranges::any_of(requester.posts, test); };
-  const auto asked = [&](Guards EndUse::*how, Guards conditions) {
+  const auto asked = [&](Guards EndUse::* how, Guards conditions) {
     return !requester.threads(how, conditions & ~kOfArrivals).empty() ||
            !responder.threads(how, conditions & kOfArrivals).empty();
   };

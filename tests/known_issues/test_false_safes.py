@@ -33,7 +33,8 @@ def test_an_adapter_that_is_said_to_be_dead_may_still_send_a_later_post(tmp_path
 @known_bug("070-new-timer-is-never-late-behind-a-poll")
 def test_a_timer_may_start_late_behind_a_poll(tmp_path):
     """The heir sees no holder, yet its timer starts after the holder's lease, and so waits for it."""
-    text = """param STORE = false; fabric { } host a { mem wants: bool; mem done: bool; mem spare: bool; } host b { }
+    text = """param STORE = false; fabric { }
+        host a { mem wants: bool; mem done: bool; mem spare: bool; } host b { }
         qp own: a <-> b; timer lease on a; timer grace on a outlasts lease;
         process heir on a {
           flush(own); mfence; poll(own);
