@@ -11,7 +11,7 @@ State: fixed
 **Fix.** An update holds up only the reads and flushes behind its atomic. A pulled sample is tried before a waiting update is pulled.
 The prover lets an update hold up a read only once its atomic is polled, which has more runs than the fabric.
 
-**Cost.** Adds with dead results are no longer alike on an end that also reads or flushes, since a read between two can fall only within the later.
+**Cost.** `faa-revoke` has 1.4% more states. Adds with dead results are no longer alike on an end that also reads or flushes, since a read between two can fall only within the later.
 
 **Not done.** An atomic that has lost its request, such as a stray copy, has no known place among the reads. Its update still holds up all of them. We have no variant that shows it.
 

@@ -13,4 +13,4 @@ State: fixed
 **Cost.** A later request can now pass an early notice under `landing = ordered` too. To forbid only that, the placement queue would need a mark
 that later words wait behind, in both engines and the pulled steps. But a notice that skips that queue has no reason to keep its order with it.
 
-**Test.** `early-notice-can-be-late.ring`. Its line for `ORDERED=1` expected the false `safe`.
+**Test.** `early-notice-can-be-late.ring`. Its line for `ORDERED=1` expected the false `safe`. The like line of `write-passes-notice.ring` changed too, by that cost.

@@ -11,3 +11,7 @@ Read by a second reader (a model), who changed none of them, and ran the old and
 | `exempt-deadlock-is-no-excuse-for-an-optional-abort` | `safe` in place of `stuck`. | The old line pinned [a false violation](../bugs/070-19-abort-beside-a-shutdown.md): each of its runs gives up as it may, or ends with nothing owed. In the new text the `abort` lies behind the shutdown, and 0.7.0 also finds it `stuck`. The only deadlock is still exempt and an `abort` is still in reach, so a proof that took that for a way out still fails it. A variant needs no step for this. |
 
 Two planted bugs follow their code. `fenced-post-shows-calls` still drops both of the terms that `calls_tell` had, and `any-revoke-denies-an-orphan` still spoils the orphans of every region.
+
+## Later changes, which no second reader has checked
+
+Two lines for `notice = early` with `landing = ordered` went from `safe` to a violation. That of `early-notice-can-be-late` pinned [a false `safe`](../bugs/070-new-early-notice-is-never-late.md). That of `write-passes-notice` was right under the old rule, and is the price of the fix.

@@ -8,7 +8,7 @@
 // expect with EARLY=1 IMM=1 BY=2: violation assertion
 // expect with SETTLED=1: safe
 // expect with SETTLED=1 EARLY=1: safe
-// expect with ORDERED=1 EARLY=1: safe
+// expect with ORDERED=1 EARLY=1: violation assertion
 // expect with ORDERED=1: safe
 // expect with ORDERED=1 BY=1: safe
 // expect with ORDERED=1 BY=2: safe
