@@ -14,3 +14,6 @@ State: fixed
 that later words wait behind, in both engines and the pulled steps. But a notice that skips that queue has no reason to keep its order with it.
 
 **Test.** `early-notice-can-be-late.ring`. Its line for `ORDERED=1` expected the false `safe`. The like line of `write-passes-notice.ring` changed too, by that cost.
+
+**Checked by** a tester of the last fixes (a model). The first changed line is right. The second is allowed but not needed, and errs on the side of a violation.
+The table of settings and the line under `Assumes` still said that nothing passes a notice under `landing = ordered`. Both now leave out early notices.

@@ -79,3 +79,8 @@ def test_an_abort_behind_a_false_assertion_costs_no_reduction(tmp_path):
         [result] = run_json("check", tmp_path / "a.ring", f"-DMAY_QUIT={may_quit}",
                             "--without", "dead-values", status=0)
         assert any("`abort`" in off["why"] for off in result["reductions_off"]) == bool(may_quit)
+
+
+def test_pulled_steps_sample_a_read_of_device_memory_amid_a_later_atomic():
+    [result] = run_json("check", ROOT / "tests/cli/device-read-amid-an-atomic.ring", status=1)
+    assert (result["violation"]["kind"], result["reason"]) == ("final", None)

@@ -210,8 +210,12 @@ EventId Histories::holder_of(const Event& event, EventId id) const {
 void Histories::happen(EventId id, State state, Then then) {
   const Event& event = events_[id];
   if (const EventId holder = holder_of(event, id); holder != kNone) {
-    // An update holds up only the samples behind its atomic.
-    if ((event.kind != ActionKind::kSample || !attempt(id, state, then)) && is_free(holder)) {
+    // An update holds up only the samples behind its atomic. An earlier one may await a drain instead.
+    if (event.kind == ActionKind::kSample) {
+      if (attempt(id, state, then)) return;
+      unblock(id, state, then);
+    }
+    if (is_free(holder)) {
       take(holder, state, [&](State next) { happen(id, next, then); });
     }
   } else if (!attempt(id, state, then)) {

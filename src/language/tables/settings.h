@@ -150,7 +150,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}, .weaker = {Weaker::kAtomics, "any",
          "with `atomics = ordered`, an atomic runs before later requests"}},
     Pair{.name = "landing", .field = kField<&QueuePair::ordered_landing>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .changed_after = 2, .choices = {"any", "ordered"}, .weaker = {Weaker::kPosts, "any",
-         "with `landing = ordered`, nothing takes effect ahead of an earlier notice or completion"}},
+         "with `landing = ordered`, nothing takes effect ahead of an earlier `ordered` notice or completion"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .fallback = 1, .first_fallback = kAlways<0>, .changed_after = 2, .choices = {"fresh", "same"}, .reported = false, .weaker = {Weaker::kResets, "same",
          "with `reuse = fresh`, a reset queue pair gets a new number"}},
